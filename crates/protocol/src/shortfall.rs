@@ -2,7 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Progress, Round, constituency::Turnout, partition};
+use crate::{
+    Progress, Round,
+    constituency::{ConstituencyId, Turnout},
+    partition,
+};
+
+/// A status lists no more constituencies whose own questions are short.
+pub const MAX_LOCAL_SHORTFALLS: usize = 32;
 
 /// Some constituencies that need a crowd between them.
 #[derive(
@@ -16,9 +23,11 @@ pub enum Group {
     Bloc(u16),
     /// All of them, as the pool that must hide those that are short.
     Pool,
+    /// One constituency with questions of its own. Only those are lost, and the round goes on.
+    Local(ConstituencyId),
 }
 
-/// A group whose lack of inputs aborts the round.
+/// A group whose lack of inputs aborts the round, or its own questions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Shortfall {
     /// Whose inputs are too few.
@@ -57,6 +66,16 @@ impl Shortfall {
         }
         all.retain(|group| group.counted < group.needed);
         all
+    }
+
+    /// The constituencies in which answers to their own questions would never be decrypted.
+    pub fn local(round: &Round, turnout: &[Turnout]) -> impl Iterator<Item = Self> {
+        let all = round.constituencies().iter().zip(turnout);
+        all.filter_map(|((id, own), turnout)| {
+            let is_lost = !own.questions.is_empty() && partition::is_short(own, *turnout);
+            let short = Self::of(Group::Local(id), [turnout].into_iter(), own.min_inputs);
+            (is_lost && turnout.inputs > 0).then_some(short)
+        })
     }
 
     fn of<'a>(group: Group, turnout: impl Iterator<Item = &'a Turnout>, needed: u32) -> Self {

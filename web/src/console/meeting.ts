@@ -73,7 +73,7 @@ export function chair(name: string, menu: Child): Screen {
       controls,
       canClose &&
         !!wouldAbort &&
-        ticked(isMeant, "I mean to close it all the same, and to void every ballot"),
+        ticked(isMeant, "I mean to close it all the same, and to lose those answers"),
       canClose && actions(action("primary", "Close the vote", close)),
       hasFailed && actions(action("plain", "Verify it again", verify(latest?.number))),
     );

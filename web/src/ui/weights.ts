@@ -94,7 +94,7 @@ export function shortBlocs(
   shortfalls: Shortfall[] = [],
 ): string[] {
   return shortfalls.flatMap(({ group, inputs, counted, needed }) => {
-    const bloc = typeof group === "object" && form.weighting?.blocs[group.bloc];
+    const bloc = typeof group === "object" && "bloc" in group && form.weighting?.blocs[group.bloc];
     if (!bloc) return [];
     const names = constituencyNames(form, bloc.constituencies);
     const short = t("result.short", { names, counted, least: needed });

@@ -24,7 +24,7 @@ use crate::{
 };
 
 const PAUSE: Duration = Duration::from_secs(1);
-const OWN_CALL_FAILED: &str = "It gets no answer when it calls itself through its proxy. If that is so at the close, it \
+const OWN_CALL_FAILED: &str = "It gets no answer when it calls its own public URL. If that is so at the close, it \
     asks for a later cutoff. Its log has the reason.";
 
 #[derive(clap::Args)]
@@ -437,10 +437,11 @@ impl fmt::Display for Words<'_> {
 
 /// How far the turnout is from the least with which the round does not abort.
 fn write_shortfall(f: &mut fmt::Formatter<'_>, round: &Round, status: &Status) -> fmt::Result {
-    let lacks = shortfall::in_words(round, &status.shortfalls);
-    lacks
-        .iter()
-        .try_for_each(|lacks| writeln!(f, "  Without more ballots, the round aborts. {lacks}."))
+    match shortfall::in_words(round, &status.shortfalls) {
+        Some(lacks) => writeln!(f, "  Without more ballots, the round aborts. {lacks}."),
+        None => shortfall::local_warning(round, &status.shortfalls)
+            .map_or(Ok(()), |warning| writeln!(f, "  {warning}")),
+    }
 }
 
 fn cell(task: &TaskStatus) -> String {

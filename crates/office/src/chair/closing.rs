@@ -82,7 +82,7 @@ impl Chair {
         Ok(Closed { close_ms: Some(close_ms), is_sooner, ..over })
     }
 
-    /// Fails if a close would void the vote as it stands, unless the chair can no longer move the close anyway.
+    /// Fails if a close would void the vote or some of its questions, unless the chair can no longer move the close anyway.
     async fn refuse_if_short(&self, round: &Round) -> Result<()> {
         let (client, end) = (self.board.0.round(round.id()).await?, Instant::now() + CATCHING_UP);
         loop {

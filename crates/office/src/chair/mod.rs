@@ -86,7 +86,7 @@ pub struct State {
     pub voted: u32,
     /// 0 if the servers do not hold the vote.
     pub electorate: u32,
-    /// Set while a close would void the vote. It says which group is short.
+    /// Set while a close would void the vote, or a constituency's own questions. It says which group is short.
     pub would_abort: Option<String>,
 }
 

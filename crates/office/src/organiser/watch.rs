@@ -48,7 +48,7 @@ pub struct Turnout {
     pub close_ms: u64,
     pub voted: u32,
     pub electorate: u32,
-    /// Set while a close would void the vote. It says which group is short.
+    /// Set while a close would void the vote, or a constituency's own questions. It says which group is short.
     pub would_abort: Option<String>,
     /// The earliest close, while the chair has yet to close the vote.
     pub chair_closes_from_ms: Option<u64>,

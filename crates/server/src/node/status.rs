@@ -16,6 +16,7 @@ use parmix_protocol::{
     chain::NodeId,
     register::Standing,
     result::{Blame, RemixReport},
+    shortfall::{MAX_LOCAL_SHORTFALLS, Shortfall},
 };
 
 use super::Node;
@@ -125,7 +126,7 @@ impl Node {
             extension: self.ledger.extension(),
             inputs: progress.inputs(),
             late_inputs: progress.turnout().iter().map(|it| it.inputs - it.counted()).sum(),
-            shortfalls: progress.shortfalls(),
+            shortfalls: shortfalls(progress),
             electorate: progress.credentials().entitled(),
             roll_changes: progress.credentials().alterations(),
             waiting,
@@ -476,4 +477,13 @@ fn a_node_that_comes_and_goes_keeps_no_wait_recent() {
         wait.note(Some(turns[turn % 2]), turn as u64 * 10_000);
     }
     assert!(turns.iter().all(|&waits| !wait.is_recent(waits, 180_000)));
+}
+
+/// What a close would lose. Only a chair can act on the constituencies' own questions, and a thousand may be short.
+fn shortfalls(progress: &Progress) -> Vec<Shortfall> {
+    let (round, mut all) = (progress.round(), progress.shortfalls());
+    if round.manifest().early_close().is_some() && !progress.closed() {
+        all.extend(Shortfall::local(round, progress.turnout()).take(MAX_LOCAL_SHORTFALLS));
+    }
+    all
 }
