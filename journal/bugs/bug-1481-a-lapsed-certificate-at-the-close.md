@@ -14,4 +14,12 @@ Having every server call its own URL would cover more. But many machines cannot 
 
 **Test.** The tester's case, in `tests/cases/closing`.
 
-**Left.** Such a server still does not notice a certificate for the wrong name, a firewall, or a name that leads elsewhere. `preflight` finds those, and at the close only members' presence does.
+**A wrong name, and a firewall.** Such a server now calls its own URL too, once a minute and then all through the closing period. We had rejected that, for the machines that can never reach themselves. The way out is to ask what has changed: a failure counts only once a call has got through in that round, or if the certificate does not name the URL's host. A machine that never reaches itself is as it was.
+
+A wrong name alone does not count, since a proxy that nobody has named may end the members' TLS, and call the node under another name. The call then gets through.
+
+**Cost.** Ten handshakes a second in the closing period, as behind a proxy. A call that takes over 750 ms there makes the server busy.
+
+**Tests.** `bug_1481_a_certificate_for_another_name_…` and `bug_1481_a_firewall_…`.
+
+**Left.** A firewall goes unnoticed if it lets the machine's own calls through, or has stood since the node began to run the round. From inside, that looks like a quiet vote. Calls by other servers would show it, but T liars' word is no evidence, and the others may sit behind the same rule. `preflight` from another machine finds it, and at the close only members' presence does.

@@ -220,7 +220,8 @@ pub struct Status {
     /// Those of them, such as from late slots or by proxy, that do not count towards the manifest's `min_inputs`.
     #[serde(default)]
     pub late_inputs: u32,
-    /// The groups whose lack of inputs would abort the round if it were sealed now, or has.
+    /// The groups whose lack of inputs would abort the round if it were sealed now, or has. While a chair may close it, they
+    /// are followed by some of the constituencies that would lose their own questions.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub shortfalls: Vec<Shortfall>,
     /// The members who are entitled to take part: the roll, with those added and without those revoked.
@@ -240,7 +241,7 @@ pub struct Status {
     pub time_unauthenticated: bool,
     /// When a caller last had to wait a quarter of a second for the port, by its clock.
     pub kept_waiting_ms: Option<u64>,
-    /// Whether its last call to itself, through its proxy, failed. If that is so at the close, it asks for an extension.
+    /// Whether its last call to its own public URL failed. If that is so at the close, it asks for an extension.
     #[serde(default)]
     pub own_call_failed: bool,
     /// The latest spells in which it was too busy for some members, oldest first.

@@ -20,9 +20,10 @@ use tokio_rustls::{
     TlsAcceptor,
     rustls::{
         ServerConfig,
+        client::verify_server_name,
         crypto::{CryptoProvider, aws_lc_rs},
-        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-        server::{ClientHello, NoServerSessionStorage, ResolvesServerCert},
+        pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+        server::{ClientHello, NoServerSessionStorage, ParsedCertificate, ResolvesServerCert},
         sign::CertifiedKey,
     },
 };
@@ -146,6 +147,16 @@ impl Certificate {
     /// Whether there is a certificate, and a client whose clock says `now_ms` would accept its dates.
     pub fn is_valid_at(&self, now_ms: u64) -> bool {
         self.validity().is_some_and(|it| (it.from_ms..it.until_ms).contains(&now_ms))
+    }
+
+    /// Whether there is a certificate, and it is for the `host` of a URL.
+    pub fn names(&self, host: &str) -> bool {
+        let check = |issued: &Issued| {
+            let name = ServerName::try_from(host.trim_matches(['[', ']'])).ok()?;
+            let parsed = ParsedCertificate::try_from(issued.pair.end_entity_cert().ok()?).ok()?;
+            verify_server_name(&parsed, &name).ok()
+        };
+        self.current.read().as_ref().and_then(check).is_some()
     }
 
     /// What answers handshakes, always with the latest certificate.

@@ -76,10 +76,12 @@ impl RunningRound {
                     tasks.spawn(work_without_secret(node.clone()));
                 }
                 let may_extend = node.round().manifest().times.auto_extend_ms > 0;
-                if may_extend && common.resources.site.has_proxy() {
-                    tasks.spawn(node.clone().watch_proxy());
+                let site = &common.resources.site;
+                if may_extend && (site.has_proxy() || site.certificate.is_some()) {
+                    let certificate = site.certificate.clone().filter(|_| !site.has_proxy());
+                    tasks.spawn(node.clone().watch_own_url(certificate));
                 }
-                if may_extend && let Some(certificate) = &common.resources.site.certificate {
+                if may_extend && let Some(certificate) = &site.certificate {
                     tasks.spawn(node.clone().watch_certificate(certificate.clone()));
                 }
             }

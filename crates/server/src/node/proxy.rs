@@ -3,14 +3,16 @@
 //!
 //! A node that cannot reach that URL knows nothing of its members, so it is busy too.
 //!
-//! A node that ends TLS itself sees its callers, but not that they refuse its certificate. So it watches that.
+//! A node that ends TLS itself sees its callers, but not that they refuse its certificate, or never arrive. So it watches
+//! the certificate's dates, and calls itself too. Many such machines cannot reach their own address, so a failure counts
+//! there only once a call has got through, or if the certificate is for another name.
 
 use std::{sync::Arc, time::Duration};
 
 use parmix_api::NoBallot;
 use parmix_port::tls::Certificate;
 use parmix_system::unix_ms;
-use reqwest::StatusCode;
+use reqwest::{StatusCode, Url};
 use tokio::time::{Instant, sleep};
 
 use super::Node;
@@ -42,30 +44,41 @@ impl Node {
         (self.ledger.close_ms()..=self.ledger.watch_until_ms()).contains(&now_ms)
     }
 
-    /// Calls this server's public URL until the seal.
-    pub(crate) async fn watch_proxy(self: Arc<Self>) -> Result<(), Error> {
+    /// Calls this server's public URL until the seal. A server with no proxy gives the `certificate` that it serves.
+    pub(crate) async fn watch_own_url(
+        self: Arc<Self>,
+        certificate: Option<Arc<Certificate>>,
+    ) -> Result<(), Error> {
         let Some(url) = self.round().node(self.me).map(|me| &me.url) else { return Ok(()) };
         let caller = Caller::new(url);
-        let mut next_warning = Instant::now();
+        let host = Url::parse(url).ok().and_then(|url| Some(url.host_str()?.to_owned()));
+        let (mut next_warning, mut has_got_through) = (Instant::now(), false);
         while !self.ledger.snapshot().progress.closed() {
             sleep(PAUSE).await;
             let began_ms = self.clock.now_ms();
             let is_closing = self.is_closing(began_ms);
             let may_warn = Instant::now() >= next_warning;
             // The port answers "not now" until the node has caught up, whatever the proxy does.
-            if !self.may_answer() || !(is_closing || may_warn) {
+            let names_host =
+                |it: &Arc<Certificate>| host.as_ref().is_none_or(|host| it.names(host));
+            let must_pass = has_got_through || !certificate.as_ref().is_some_and(names_host);
+            if !self.may_answer() || !((is_closing && must_pass) || may_warn) {
                 continue;
             }
             let outcome = async { caller.as_ref().map_err(String::clone)?.call().await }.await;
             if may_warn {
                 next_warning = Instant::now() + LONG_PAUSE;
             }
+            has_got_through |= outcome.is_ok();
+            if !must_pass {
+                continue;
+            }
             self.turned_away.note_own_call(began_ms, outcome.is_ok());
             if may_warn && let Err(error) = outcome {
                 tracing::warn!(
                     url,
                     error,
-                    "this node's own call through its proxy failed; if that is so at the close, it will ask for an extension"
+                    "this node's own call to its public URL failed; if that is so at the close, it will ask for an extension"
                 );
             }
         }
