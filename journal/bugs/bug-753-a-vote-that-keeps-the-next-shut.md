@@ -1,6 +1,6 @@
 # Bug 753: an open vote keeps the next round shut
 
-2027-01-09. Replaced by [waiting-for-members](../waiting-for-members.md), which mends it. What is called open below was so then. Fixed in part.
+2027-01-10. In force. Fixed in part. The first part is history: [waiting-for-members](../waiting-for-members.md) replaced it, and the last part has the present rule.
 
 It is mended within the waiting round's allowance, and open beyond it.
 
@@ -28,4 +28,14 @@ A tester had two rounds wait together, and the second opened for seconds. So a r
 
 **Not built.** If a waiting server merely called itself unwell, the round would open for a period or two. If `approve` refused such a round, a chair could keep every vote of the organiser's out.
 
-**Still open on 2027-01-10.** A vote that opens a little late still closes as planned. Expected to fail: `bug_753_*`.
+## The present rule
+
+A reader of the promises found that a vote of ten hours which opened 50 minutes late still closed as planned, since that is under a tenth of its window. The tenth was meant for votes that are planned back to back, and [the longer closing period](bug-1500-the-next-vote-waits-for-the-period.md) made it cost members minutes.
+
+A wait is now given back from a minute on, or from a tenth of the window if that is less. **Cost.** A long vote's close can move by a few minutes, though letters name it. It only ever moves later. **Test.** `bug_753_a_vote_that_opens_a_little_late_gets_its_time_back`.
+
+Three things stay:
+
+- Under a minute is not given back, since a leader may misdate an opening by half of that.
+- A round that is approved after its opening was due keeps its close. The bodies approved that close, knowing the time.
+- A leader who backdates a late opening can keep the time from being given back. A server cannot go by its own clock, since all must sign the same time. The operators can extend by hand.

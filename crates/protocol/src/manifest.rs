@@ -257,12 +257,13 @@ pub struct Times {
 
 impl Times {
     /// The cutoff that gives members the whole window if the round opens at `opened_ms`, as far as the latest cutoff
-    /// allows. There is none if `base_cutoff_ms` loses under a tenth of the window, since members have been told the close.
+    /// allows. There is none if `base_cutoff_ms` loses under a minute and under a tenth of the window, since members have
+    /// been told the close.
     pub fn cutoff_if_opened_at(self, opened_ms: u64, base_cutoff_ms: u64) -> Option<u64> {
         let window_ms = self.cutoff_ms - self.open_ms;
         let whole_ms = opened_ms.saturating_add(window_ms);
         let cutoff_ms = self.not_waiting(whole_ms).min(self.latest_cutoff_ms);
-        let is_cut_short = whole_ms >= base_cutoff_ms + window_ms.div_ceil(10);
+        let is_cut_short = whole_ms >= base_cutoff_ms + window_ms.div_ceil(10).min(60_000);
         (is_cut_short && cutoff_ms > base_cutoff_ms).then_some(cutoff_ms)
     }
 

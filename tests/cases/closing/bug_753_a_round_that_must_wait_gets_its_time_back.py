@@ -22,5 +22,7 @@ with Life() as cluster:
         said = cluster.run("extend", name, "--round", motion, "--until", utc(cutoff_ms + 3_000_000))
     assert said.code == 0, said
     promise(f"{round[:12]} CANNOT OPEN" in said.out, f"extend is silent about the round that it keeps shut: {said}")
+    # An abort may end the wait at any time too, so the whole of it is made up once the motion's cutoff is near.
+    cluster.skip_to(cutoff_ms + 3_000_000 - 100_000)
     has_moved = within(20, lambda: cluster.status("n1", "election").get("cutoff_ms", 0) >= cutoff_ms + 3_000_000 + 44_000)
     promise(has_moved, "the servers do not make up for the further wait")

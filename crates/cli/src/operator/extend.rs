@@ -190,7 +190,7 @@ fn kept_shut(node: &Folder, extended: &Round, cutoff_ms: u64) -> String {
         {
             let cutoff = utc(wanted_ms);
             lines += &format!(
-                "\nRound {id:.12} CANNOT OPEN until then. The servers will move its cutoff to {cutoff}."
+                "\nRound {id:.12} CANNOT OPEN until then. The servers will move its cutoff as it waits, up to {cutoff}."
             );
         }
     }

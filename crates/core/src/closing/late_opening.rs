@@ -6,6 +6,17 @@ use parmix_protocol::Progress;
 use super::{Closing, timers::LATE_OPENING_MS};
 use crate::WallTime;
 
+/// After this many steps of a wait they double, since each puts an extension in the record.
+const STEPS_OF_ONE_LENGTH: u64 = 64;
+
+/// A wait so far, on the steps that all servers share. It is at most a tenth of the window too short, and at most a 32nd
+/// of itself too long.
+fn rounded_wait_ms(wait_ms: u64, window_ms: u64) -> u64 {
+    let first_ms = window_ms.div_ceil(10).next_multiple_of(1000);
+    let step_ms = first_ms * (wait_ms / first_ms / STEPS_OF_ONE_LENGTH + 1).next_power_of_two();
+    wait_ms - wait_ms % step_ms + (step_ms - first_ms)
+}
+
 /// What a node itself has seen of the time before its round opened.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Lateness {
@@ -42,19 +53,15 @@ impl Closing {
         }
     }
 
-    /// Until when the `open` round is sure to keep this one shut. A chair can end a round hours before its cutoff, and a
-    /// consent cannot be taken back. So behind such a round the time follows the clock, in tenths of this one's window.
+    /// Until when the `open` round is taken to keep this one shut. A chair or an abort can end a round hours before its
+    /// cutoff, and a consent cannot be taken back. So the time follows the clock until that cutoff is near.
     fn shut_until_ms(&self, open: &Progress, clock: WallTime) -> u64 {
         let (times, now_ms) = (self.times(), clock.unix_ms());
-        let is_near = open.cutoff_ms() <= now_ms + 2 * LATE_OPENING_MS;
-        // A chair cannot undo an extension.
-        let can_end_early =
-            open.round().manifest().early_close().is_some() && open.extensions().is_empty();
-        if is_near || !can_end_early {
+        if open.cutoff_ms() <= now_ms + 2 * LATE_OPENING_MS {
             return open.cutoff_ms();
         }
-        let step_ms = (times.cutoff_ms - times.open_ms).div_ceil(10).next_multiple_of(1000);
-        now_ms - (now_ms - times.open_ms) % step_ms
+        let wait_ms = rounded_wait_ms(now_ms - times.open_ms, times.cutoff_ms - times.open_ms);
+        open.cutoff_ms().min(times.open_ms + wait_ms)
     }
 
     /// Consents to a later close for the round of `board`, if it has opened late or `in_the_way` keeps it shut.
@@ -97,4 +104,17 @@ impl Closing {
             );
         }
     }
+}
+
+#[test]
+fn a_week_of_waiting_takes_a_few_hundred_steps_that_keep_close_to_the_clock() {
+    let (window_ms, mut steps) = (600_000, vec![0]);
+    for wait_ms in (0..7 * 24 * 3_600_000).step_by(7000) {
+        let rounded_ms = rounded_wait_ms(wait_ms, window_ms);
+        assert!(wait_ms < rounded_ms + window_ms / 10 && rounded_ms <= wait_ms + wait_ms / 32);
+        assert!(steps.last() <= Some(&rounded_ms));
+        steps.push(rounded_ms);
+        steps.dedup();
+    }
+    assert!(steps.len() < 320, "{} steps", steps.len());
 }

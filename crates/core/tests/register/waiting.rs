@@ -70,6 +70,35 @@ fn a_round_behind_a_vote_that_its_chair_closes_early_closes_only_as_much_later()
     assert!((19_000..22_500).contains(&left_ms), "{left_ms} ms of 22 s");
 }
 
+/// The close no longer runs ahead of the clock, so it has passed when the nodes come back.
+#[test]
+fn a_round_that_waits_behind_a_long_vote_outlasts_an_outage_of_every_node() {
+    for (auto_extend_ms, restarts) in [(0, false), (0, true), (200_000, false), (200_000, true)] {
+        let mut net = Net::new(FOUR);
+        let mut manifest = net.round("A long vote", 0, None).manifest().clone();
+        let times = &mut manifest.times;
+        (times.close_ms, times.cutoff_ms) = (times.close_ms + 400_000, times.cutoff_ms + 400_000);
+        times.latest_cutoff_ms = times.cutoff_ms + 3_600_000;
+        let long = Arc::new(Round::new(manifest).unwrap());
+        net.propose(&long);
+        net.approve(long.id().0);
+        net.await_standing(&long, Standing::Open);
+        let mut manifest = net.round("An election", 0, None).manifest().clone();
+        manifest.times.latest_cutoff_ms = manifest.times.cutoff_ms + 3_600_000;
+        manifest.times.auto_extend_ms = auto_extend_ms;
+        let round = Arc::new(Round::new(manifest).unwrap());
+        net.propose(&round);
+        net.approve(round.id().0);
+        net.run_for(10_000);
+        assert!(net.progress(&round).cutoff_ms() < net.now_ms + 23_000);
+        net.now_ms += 200_000;
+        (0..net.nodes.len()).filter(|_| restarts).for_each(|node| net.restart(node));
+        net.run_for(20_000);
+        assert_eq!(net.standing(&round), Standing::Approved, "{auto_extend_ms} {restarts}");
+        assert!(net.progress(&round).cutoff_ms() > net.now_ms + 15_000);
+    }
+}
+
 #[test]
 fn an_opening_that_a_fast_clock_has_dated_gets_no_vote_if_a_chair_can_close_the_round() {
     let mut net = Net::new(FOUR);
