@@ -43,6 +43,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The round cannot go on. parmix status says for whom it waits."}
 
+      - alert: SealPutOff
+        expr: parmix_seal_put_off == 1
+        labels: {severity: page}
+        annotations: {summary: "The servers wait for members who may be cut off, and only for a while. If they are, run parmix extend now."}
+
       - alert: BoardStalled
         expr: parmix_board_stalled == 1 unless parmix_awaiting_approvals == 1
         for: 1m

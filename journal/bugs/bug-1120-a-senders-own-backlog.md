@@ -58,4 +58,11 @@ The independent check starved the library for 70 s beside three liars, made it s
 - Every honest server must list the sender, since one word beside T liars' makes the seal. A queue in the caller's own code is unseen.
 - In a vote that has had no ballot for that twentieth, a new backlog counts only from its first ballot on the board.
 
-**Still open on 2027-01-10.** A program that submits for many can lose its queue if it is over half a closing period behind and a server does not list it, or if it stands still for minutes. **No test shows it.** None has been written yet.
+## Looked at again
+
+A server that does not list the sender [now waits if T + 1 others do](bug-1251-a-restart-forgets-a-backlog.md), so one or two operators' slips cost nothing. **No fix is possible for the rest.**
+
+- **A sender that no server lists** cannot be told from a member who votes late. Its notice could cost a credential, as presence does. But then one late voter holds the seal for minutes, and nothing shows when a ballot was handed over. Its ballots are safe for half the closing period, as a member's are.
+- **A sender that stands still** cannot be told from one that has died. Any finite wait loses one that wakes later.
+
+**No test shows it.** The server's side of both is pinned by passing tests, since waiting there would be the bug.

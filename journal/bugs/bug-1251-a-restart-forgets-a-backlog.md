@@ -1,6 +1,6 @@
 # Bug 1251: a server that restarted forgot a sender's backlog
 
-2027-01-10. In force. Fixed in part. It follows [bug 1120](bug-1120-a-senders-own-backlog.md).
+2027-01-10. In force. Fixed. It follows [bug 1120](bug-1120-a-senders-own-backlog.md).
 
 **How it showed.** The independent check handed the library 120 ballots 3 s before the close, and froze it for 35 s. All nodes restarted meanwhile. They sealed 20 s after the cutoff, and 112 ballots were refused.
 
@@ -16,6 +16,10 @@
 
 **Tests.** The case of this number, and `a_backlog_and_its_end_outlast_a_restart_and_a_damaged_file_stops_nothing`.
 
-**Left.** A server knows nothing of a backlog that began while it was down, or in the moment before, or whose file it has lost, until the sender runs again. One that dies just after the end was told waits for the rest of the twentieth.
+**A server that missed the start.** It knew nothing of a backlog that began while it was down, or whose file it had lost, and its word made the seal beside T liars'.
 
-**Still open on 2027-01-10.** A sender that is frozen for over half the closing period can lose its queue if a server missed the start of its backlog. **No test shows it.** None has been written yet.
+From the close on, servers now tell each other four times a second while they see a backlog, and one that hears so from T + 1 others waits too. Bug 1120 had rejected relaying, since a liar could invent a notice. It cannot invent T + 1. What a server has only heard, it does not pass on, and a claim counts only as it arrives. So the seal follows the end of a backlog as soon as before. With nine servers and three liars, two honest ones can miss the start.
+
+**Cost.** A new message between nodes, which one of 0.6.0 logs as malformed. T liars and one honest server that has missed a backlog's end can now make all wait, for the twentieth that a dead sender costs anyway.
+
+**Tests.** `bug_1251_servers_that_missed_a_backlog_make_no_seal`, and `a_server_that_has_not_seen_a_backlog_waits_while_four_others_do_and_not_for_three`.

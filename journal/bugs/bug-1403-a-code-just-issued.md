@@ -1,15 +1,9 @@
 # Bug 1403: a ballot under a code that was just issued
 
-2027-01-10. In force. Open.
+2027-01-10. In force. Fixed. It was guarded already, and only a test was missing.
 
-**Who found it.** A reader of the code and the journal.
+**Found** by a reader of the code and the journal. A server that lacks a change to the roll cannot tell that a ballot under the new code is authentic. So it might give its word, and with T liars make the seal, while that ballot waits.
 
-**How it shows.** A ballot under a just-issued code may not hold up the seal at a server that lags.
+**What holds.** If the change reaches the server before its word, it checks the ballot then, and waits for it. If not, T + 1 peers' heartbeats show more changes than it has, and after 1.25 s that counts as an absence. The code was confirmed before the close, and the shortest closing period is 4 s. For fewer than T + 1 honest nodes to have the change by then, over T would have to lag, which is more faults than parmix tolerates.
 
-It would be lost only if every other server were unwell too. This was found by reading, and has not been seen.
-
-**Cause.** A server that lacks the change cannot tell that the ballot is authentic.
-
-**Left to try.** A later reading found that `lacks_changes` already withholds the word. Nobody has played it.
-
-**No test shows it.** It has not been reproduced.
+**Test.** `a_server_that_never_hears_of_a_code_from_the_close_lets_no_liars_seal_without_its_ballot` plays it on nine simulated servers. It passes with no change to the product. It has not been played on real processes.

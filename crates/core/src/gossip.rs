@@ -53,6 +53,8 @@ pub enum Gossip {
     Assurance(Signed<Assurance>),
     /// The sender asks for assurances that name this root of its pages' nonces.
     Challenge(Digest),
+    /// The sender, a server, is in the closing period, and a program that it lists has a backlog.
+    Backlog,
 }
 
 /// A message as it travels on a register's board: the id of its chain comes first.

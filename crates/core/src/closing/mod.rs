@@ -13,6 +13,7 @@
 
 mod abandonment;
 mod attendance;
+mod backlog;
 mod extensions;
 mod late_opening;
 pub mod timers;
@@ -24,6 +25,7 @@ use std::{sync::Arc, time::Duration};
 pub use attendance::Missing;
 use attendance::bought_ms;
 pub(crate) use attendance::{Attendees, Seen, Vote};
+use backlog::BacklogClaims;
 pub(crate) use extensions::Extensions;
 use late_opening::Lateness;
 use parmix_crypto::{ServerId, sign::SigningKey};
@@ -105,6 +107,7 @@ pub(crate) struct Closing {
     before_start: LastWell,
     words: Words,
     lateness: Lateness,
+    backlog: BacklogClaims,
     last: Option<Reading>,
     /// When the node last woke from a pause, by its uptime.
     woke: Option<Duration>,
@@ -129,6 +132,7 @@ impl Closing {
             before_start: LastWell::default(),
             words: Words::new(&round),
             lateness: Lateness::Unseen,
+            backlog: BacklogClaims::default(),
             last: None,
             woke: None,
             unbroken: Duration::ZERO,
@@ -241,6 +245,25 @@ impl Closing {
 
     /// Notes that a listed sender has a backlog just now.
     pub(crate) fn note_backlog(&mut self, clock: WallTime) {
+        if clock.has_reached(self.period.close_ms) {
+            self.backlog.note_own();
+        }
+        self.wait_for_backlog(clock);
+    }
+
+    /// Takes another server's claim that it sees one. It counts once T + 1 make it, so liars can invent none.
+    pub(crate) fn hear_backlog(&mut self, from: ServerId, now: Now) {
+        if self.backlog.hear(from, now.steady) >= self.round.threshold() {
+            self.wait_for_backlog(now.clock);
+        }
+    }
+
+    /// Such a claim of this server's, if one is due.
+    pub(crate) fn claim_backlog(&mut self, steady: Duration) -> Option<Gossip> {
+        self.backlog.is_due(steady).then_some(Gossip::Backlog)
+    }
+
+    fn wait_for_backlog(&mut self, clock: WallTime) {
         let was_well = self.word_due_ms() == self.period.cutoff_ms;
         self.wellness.note_backlog(clock.unix_ms());
         if was_well && self.word_due_ms() > self.period.cutoff_ms {

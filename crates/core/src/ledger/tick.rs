@@ -1,7 +1,7 @@
 //! What a ledger does as time passes.
 
 use parmix_crypto::sign::SigningKey;
-use parmix_protocol::{Signed, State, Statement};
+use parmix_protocol::{Signed, State, Statement, chain::NodeId};
 
 use super::{Ledger, intake::Intake, pool::Pooled};
 use crate::{
@@ -59,6 +59,13 @@ impl Ledger {
         self.intake.lock().closing.note_backlog(clock);
     }
 
+    /// Takes a peer's claim that it sees a backlog. Returns whether an honest node could have sent it.
+    pub(crate) fn hear_backlog(&self, from: NodeId, now: Now) -> bool {
+        let Some(server) = self.round.as_server(from) else { return false };
+        self.intake.lock().closing.hear_backlog(server, now);
+        true
+    }
+
     /// Whether this server would refuse the seal, so that other operators can join its own.
     pub(crate) fn holds_back(&self, clock: WallTime) -> bool {
         let board = self.snapshot().progress;
@@ -95,6 +102,7 @@ impl Ledger {
             intake.closing.note_missing(missing, now.clock);
         }
         let mut relays = Vec::from_iter(of_presence.into_iter().map(Outgoing::to_all));
+        relays.extend(intake.closing.claim_backlog(now.steady).map(Outgoing::to_all));
         // A node that is behind the board might sign for a round that was sealed long ago.
         if reading.caught_up {
             relays.extend(intake.tend_pool(&state, now));

@@ -40,6 +40,7 @@ impl Core {
             Ok(Gossip::Consents(_)) => false,
             Ok(Gossip::Presences(bytes)) => self.ledger.hear_presences(bytes.into(), now),
             Ok(Gossip::Missing(members)) => self.ledger.hear_missing(from, members, now),
+            Ok(Gossip::Backlog) => self.ledger.hear_backlog(from, now),
             Ok(Gossip::Assurance(signed)) => self.hear_assurance(from, signed, now, &mut effects),
             Ok(Gossip::Challenge(root)) => {
                 effects.send.extend(self.hear_challenge(from, root, now));

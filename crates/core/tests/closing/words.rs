@@ -145,6 +145,27 @@ fn the_word_follows_a_second_after_a_senders_backlog_and_no_calm() {
 }
 
 #[test]
+fn a_server_that_has_not_seen_a_backlog_waits_while_four_others_do_and_not_for_three() {
+    for (seers, waits) in [(1..5, true), (6..9, false)] {
+        let mut net = Net::well_until(CLOSE);
+        let mut word_ms = None;
+        while word_ms.is_none() && net.now_ms < C + 5000 {
+            for server in seers.clone() {
+                let _ = net.node(server).handle(Event::Backlog, net.now_ms);
+                let sent = net.sent_by(server, true).into_iter().map(|it| it.gossip);
+                for claim in sent.filter(|it| matches!(it, Gossip::Backlog)) {
+                    net.deliver(server, 0, claim);
+                }
+            }
+            let next_ms = net.now_ms + 50;
+            word_ms = word_by(&mut net, next_ms);
+        }
+        assert_eq!(word_ms, (!waits).then_some(C));
+        assert!(!waits || word_by(&mut net, C + 6050).is_some());
+    }
+}
+
+#[test]
 fn trouble_after_the_cutoff_takes_nothing_from_a_word_that_waits_for_a_block() {
     let mut net = Net::well_until(CLOSE);
     let ballot = net.ballot(0, 0);
@@ -299,6 +320,19 @@ fn a_server_whose_roll_is_out_of_date_gives_no_word_unless_only_liars_say_so() {
         net.node(0).finalize(&block).unwrap();
         assert_eq!(gives_word(&mut net), is_given, "behind for {lag_ms} ms");
     }
+}
+
+#[test]
+fn a_server_that_never_hears_of_a_code_from_the_close_lets_no_liars_seal_without_its_ballot() {
+    let mut net = Net::well_until(CLOSE);
+    let block = net.block(CLOSE, vec![net.play.parties.issue(0, 0, 0)]);
+    let ballot = Submission::parse(net.play.round(), net.play.submission_at(0, 1, &[1])).unwrap();
+    for node in 1..6 {
+        net.node(node).finalize(&block).unwrap();
+        net.node(node).admit(&ballot, CLOSE);
+    }
+    assert_eq!(net.node(0).admit(&ballot, CLOSE), Admission::Retry(Retry::Early));
+    assert_eq!(word_by(&mut net, C + 2 * G), None);
 }
 
 /// Server 0 gets `strays` ballots under a code that is never issued, and one under a code that the next block issues.

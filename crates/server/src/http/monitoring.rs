@@ -140,6 +140,11 @@ pub(super) fn add_round(metrics: &mut Metrics, node: &Node, traffic: &Traffic) {
         ),
         ("waiting", "1 while the round cannot go on", flag(status.waiting.is_some())),
         (
+            "seal_put_off",
+            "1 while the servers wait past the cutoff for members",
+            flag(status.stage == Stage::Intake && status.base_cutoff_ms < Some(status.cutoff_ms)),
+        ),
+        (
             "awaiting_approvals",
             "1 while bodies have yet to approve, and over an hour to do so",
             flag(awaits_approvals(&status, manifest.times.deal_by_ms)),
