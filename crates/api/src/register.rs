@@ -38,6 +38,9 @@ pub struct RegisterStatus {
     pub prekeys: Vec<ServerId>,
     /// The founded register that has taken its place, if the node knows of one.
     pub successor: Option<RegisterId>,
+    /// Whether this node has signed the roll over, and so backs no more ballots here. It may never hear of the successor.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_signed_over: bool,
     /// The rounds and series on this roll that the node holds and this board does not list, while they could take ballots:
     /// those that no server has approved yet, and those of a successor.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -122,7 +122,9 @@ impl RegisterClient {
             let endpoint: &Endpoint = endpoint;
             match answer {
                 Ok(status) if status.caught_up => {
-                    let is_idle = !status.rounds.iter().any(|item| item.standing.is_pending());
+                    // A round that was given up stands as open for good.
+                    let is_idle = status.has_signed_over
+                        || !status.rounds.iter().any(|item| item.standing.is_pending());
                     let (successor, rounds) = (status.successor, listed_in(status));
                     let own = Listing { rounds, successor, is_idle };
                     lists.push(own.clone());

@@ -121,6 +121,7 @@ impl World {
             enders: vec![],
         };
         say(Json(RegisterStatus {
+            has_signed_over: false,
             unlisted: vec![],
             serials: vec![],
             successor: None,

@@ -205,6 +205,7 @@ pub(super) async fn register_status(State(api): Shared) -> Json<RegisterStatus> 
         series,
         prekeys: node.register.servers().filter(has_prekey).collect(),
         successor: node.successor(),
+        has_signed_over: node.core.is_stopped(),
         serials: state
             .serials()
             .iter()
