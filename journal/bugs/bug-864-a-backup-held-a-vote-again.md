@@ -21,5 +21,18 @@ We then noted, by reading, that a rerun might follow another round of the vote t
 **With the old board gone.** A tester of suspected losses stopped three old nodes of five, and proposed a vote from a backup of its folder. It got a second result, with only a warning: silence counted as "not held".
 `propose` now needs all but T old servers to say that the folder's round was not sealed, and refuses without them. Servers that have not caught up count, since a lost board's never do (`bug_864_a_vote_gets_no_second_result_…`).
 
-**What is left.** `--new-register` goes ahead with a warning, since it must work when the old nodes are gone for good (`tests/known-issues/bug_864_*`). So does a folder from before the vote was proposed. `approve` asks only the board before.
-A successor cannot refuse by itself, since a handover does not say which votes have a result.
+**With `--new-register`.** That must work when the old board is gone, so `propose` went ahead, and old nodes that held the result signed. We had thought that only a new format could stop it. But the successor cannot start without those nodes' disks, and each of them knows what it has held. Three things were missing, and none is in the record.
+
+- **A name for the vote.** A proposal's terms name their vote, but a new federation's folder began a new one. It now takes the name from the notes in the vote's own folder.
+- **A memory that needs no board.** A node marks a round `sealed`, and takes that back if it is aborted. The mark outlasts a removal. A folder of 0.6.0 gets its marks when the node next starts.
+- **A way for a leaver to learn what waits.** It holds no proposal. So `hand-over` asks the successor's nodes which votes they have approved, and believes T + 1.
+
+`approve` and `hand-over` then refuse a vote that the node has seen sealed on another register. A quorum saw the seal and a quorum must sign, so an honest node is in both.
+
+We did not match votes by title and questions: a body may well ask the same again next year, and a node's refusal cannot be overruled. Nor did we take the override from `--new-register`, since a lost board needs it.
+
+**Cost.** One empty file for each round, one more address in the API, and one more question in `hand-over`. **Test.** `bug_864_a_vote_gets_no_second_result_though_the_organiser_insists`.
+
+**What is left.** A folder from before the vote was proposed does not know its name, and is a new vote with a warning (`tests/known-issues/bug_864_*`). A backup that is proposed with `--new-register` after a second change of all bodies meets no node that held it.
+
+**The rest of the design, which needs new signed bytes.** A later vote's manifest names the key in its folder's `vote.id`, which every copy has from `parmix new` on. A successor's file lists the keys of the votes that have been sealed on the line, beside its changes. An old node refuses a list that lacks one that it knows, and the board makes void a round whose key is listed. That makes the three parts above needless.

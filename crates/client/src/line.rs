@@ -1,9 +1,15 @@
 //! Asking nodes about a line of registers (spec 5.8). A node answers these with no board running.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use futures::future::join_all;
+use parmix_crypto::Digest;
 use parmix_protocol::register::{ChangeList, Knowledge, Lineage, Register};
 
 use crate::{Error, NodeError, Options, client::first_good, http::Endpoint};
+
+/// A node holds some hundreds of proposals at most.
+const MAX_VOTES_BYTES: usize = 1 << 17;
 
 /// Each node's answer, in the order of the addresses.
 pub type Answers<T> = Vec<Result<T, NodeError>>;
@@ -69,6 +75,22 @@ pub async fn fetch_list(successor: &Register, options: &Options) -> Result<Vec<u
     let urls = Vec::from_iter(successor.file().nodes().map(|node| node.url.clone()));
     let found = first_good(&Endpoint::all(&urls, options)?, options.hedge, 1, ask).await;
     found.map_err(|failures| failures.of("the list of changes"))
+}
+
+/// The votes that T + 1 of a register's nodes say that their operators have approved there.
+pub async fn fetch_votes(register: &Register, options: &Options) -> Result<Vec<Digest>, Error> {
+    let urls = Vec::from_iter(register.file().nodes().map(|node| node.url.clone()));
+    let nodes = Endpoint::all(&urls, options)?;
+    let path = format!("/v1/lines/{}/{}/votes", register.line(), register.id());
+    let bodies = join_all(nodes.iter().map(|node| node.get(&path, MAX_VOTES_BYTES))).await;
+    let mut witnesses = BTreeMap::<Digest, usize>::new();
+    for body in bodies.into_iter().flatten() {
+        for vote in serde_json::from_slice::<BTreeSet<Digest>>(&body).unwrap_or_default() {
+            *witnesses.entry(vote).or_default() += 1;
+        }
+    }
+    witnesses.retain(|_, &mut nodes| nodes >= register.threshold());
+    Ok(witnesses.into_keys().collect())
 }
 
 async fn knowledge_at(node: &Endpoint, register: &Register) -> Result<Knowledge, NodeError> {

@@ -22,7 +22,7 @@ MENDED = {
     *(REGISTER + name for name in "acts/* approved begun known lost-journal proposal.json roll.bin roll.sums".split()),
     *(REGISTER + "data/" + name for name in "board/blocks board/probe board/synced chains/* chains/checkpoint chains/sections".split()),
     *(REGISTER + "journal/board/" + name for name in ".hold mark probe votes/log".split()),
-    *(ROUND + name for name in "approved begun key-retired proposal.json retired".split()),
+    *(ROUND + name for name in "approved begun key-retired proposal.json retired sealed".split()),
     *(ROUND + "data/" + name for name in "blobs/* signatures.json verdict.json".split()),
     *(ROUND + "data/inputs/" + name for name in "ballots keys notes places".split()),
 }

@@ -7,7 +7,7 @@ use parmix_office::organiser::line::Offer;
 use parmix_protocol::register::Register;
 use serde_json::json;
 
-use super::place::NodeDir;
+use super::{place::NodeDir, replaced::refuse_second_result};
 use crate::{
     exit::Exit,
     files,
@@ -36,6 +36,12 @@ pub fn run(Args { node, to, output }: &Args) -> Result<ExitCode> {
     if !missing.is_ripe() {
         eprintln!("\nNothing was signed: {missing}. Run this again once they have.");
         return Ok(Exit::Unavailable.into());
+    }
+    for vote in offer.votes()? {
+        refuse_second_result(&folder, vote, id).context(
+            "nothing was signed, since the new bodies have approved a vote that this node has seen held. Tell the \
+             organiser, whose folder may be from a backup",
+        )?;
     }
     eprintln!(
         "\nA node that was restored has forgotten what it signed. Say no if your body has already passed this roll to \

@@ -56,6 +56,9 @@ impl Replaced {
             "the organiser has corrected round {id:.12}, and no node shows that it has started; approve the correction \
              instead. If the other bodies start this round all the same, you can approve it then"
         );
+        if !is_late {
+            refuse_second_result(folder, on.vote, on.register).context(TELL_THE_ORGANISER)?;
+        }
         let line = folder.register(on.register).read()?.line();
         for other in folder.items()?.into_iter().filter(|item| item.digest() != id) {
             let place = other.proposal().and_then(|proposal| proposal.terms.on);
@@ -171,6 +174,11 @@ impl Replaced {
         }
         Ok(())
     }
+}
+
+/// Fails if this node has itself seen `vote` held, on another register than `new`. That board may be gone.
+pub(super) fn refuse_second_result(folder: &Folder, vote: Digest, new: RegisterId) -> Result<()> {
+    folder.held_elsewhere(vote, new)?.map_or(Ok(()), |round| Err(Refusal::WasHeld { round }.into()))
 }
 
 /// Fails if one more node on the board could put a `series` in force, whose approvals have not reached the board yet.

@@ -168,7 +168,7 @@ impl Unsent {
             let register = Arc::new(Register::new(file.clone()).with_context(plan::cannot_use)?);
             let document = Document::Register(register.clone());
             let terms = checked_terms(office, founding_keys, &document, None)?;
-            notes.push(Proposed { terms, issuer: None, register: Some(file) });
+            notes.push(Proposed { terms, issuer: None, register: Some(file), times: None });
             anyhow::Ok(register)
         };
         let present = match line {
@@ -195,10 +195,18 @@ impl Unsent {
         let document = placed(plan, manifest, &register, follows, chair_folder::own_key)?;
         refuse_excess(&document)?;
         let earlier = followed.or(last).map(|it| &it.on);
-        let on = OnRegister::new(&document, earlier, at_ms, &office.key()?);
+        let mut on = OnRegister::new(&document, earlier, at_ms, &office.key()?);
+        // Under other bodies the vote keeps its name, so that the old nodes can tell whether they have held it.
+        if let (Some(on), None, Some(_)) = (&mut on, earlier, line)
+            && let Some(own) = Draft::own(&plan.folder)?
+            && own.register.line() == register.line()
+        {
+            on.vote = office.own_vote(own.document.id())?.unwrap_or(on.vote);
+        }
         let terms = checked_terms(office, keys, &document, on)?;
-        notes.push(Proposed { terms, issuer: vote_key(plan)?, register: None });
         let draft = Draft { register, document };
+        let times = plan.series.is_none().then(|| draft.manifest().times);
+        notes.push(Proposed { terms, issuer: vote_key(plan)?, register: None, times });
         draft.register.fits(draft.manifest()).with_context(plan::cannot_use)?;
         Ok(Self { draft, notes })
     }

@@ -11,7 +11,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     sync::Arc,
@@ -27,7 +27,7 @@ use parmix_crypto::{
 };
 use parmix_protocol::{
     federation::{Federation, OnRegister, OneTimeKey, RoundKeys, SignedTerms, Terms},
-    manifest::IssuerInfo,
+    manifest::{IssuerInfo, Times},
     register::{Register, RegisterFile, RegisterId},
 };
 use parmix_system::durable::{create_dir_durably, write_durably};
@@ -57,6 +57,9 @@ pub struct Proposed {
     /// A register's file, by which its board is found once a correction has put another in the folder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub register: Option<RegisterFile>,
+    /// A round's times, against which the register's other votes are held.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub times: Option<Times>,
 }
 
 /// A proposal of a round or a series.
@@ -203,6 +206,22 @@ impl Office {
         Ok(all
             .filter(|terms| terms.on.as_ref().is_some_and(|on| on.register == register))
             .collect())
+    }
+
+    /// The latest proposal of each vote, if that is on this register.
+    pub fn latest_on(&self, register: RegisterId) -> Result<Vec<Proposed>> {
+        let mut notes = notes_in(&self.dir)?;
+        notes.sort_by_key(|note| note.terms.on.as_ref().map(|on| on.at_ms));
+        let by_vote = notes.into_iter().filter_map(|it| Some((it.terms.on.as_ref()?.vote, it)));
+        let mut latest = Vec::from_iter(BTreeMap::from_iter(by_vote).into_values());
+        latest.retain(|note| note.terms.on.as_ref().is_some_and(|on| on.register == register));
+        Ok(latest)
+    }
+
+    /// The vote of a proposal that was made from the vote's own folder, to whatever federation.
+    pub fn own_vote(&self, id: Digest) -> Result<Option<Digest>> {
+        let own = notes_in(self.folder.dir())?.into_iter().find(|note| note.terms.id == id);
+        Ok(own.and_then(|note| Some(note.terms.on?.vote)))
     }
 
     pub fn register(&self, id: RegisterId) -> Result<Arc<Register>> {

@@ -11,7 +11,7 @@ use parmix_client::FederationClient;
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Stage,
-    federation::{Kind, SignedTerms},
+    federation::{Document, Kind, SignedTerms},
     manifest::Times,
     register::{MAX_WAITING, Register, Standing},
 };
@@ -25,7 +25,11 @@ use crate::{
     Folder, Refusal,
     blocking::block_on,
     board::{Board, Said, refuse_if_held},
+    output::utc,
 };
+
+/// Votes may be planned back to back, if the second waits no longer than this. A chair's closing period fits.
+const BRIEF_WAIT_MS: u64 = 15_001;
 
 /// The later votes on the register of the `last` proposal, which a correction leaves without letters. Returns a warning
 /// that names them, and adds those that the board holds to `to_withdraw`.
@@ -74,6 +78,39 @@ pub(super) fn twins(draft: &Draft) -> Result<String> {
         words += &second_vote(id);
     }
     Ok(words)
+}
+
+/// One vote of a register takes ballots at a time, and does so until its cutoff. Fails if the `draft` or another vote than
+/// its own is due after the other's close, and would have to wait for that one's closing period.
+pub(super) fn check_closing_periods(office: &Office, draft: &Draft, own: &[OfVote]) -> Result<()> {
+    let Document::Round(round) = &draft.document else { return Ok(()) };
+    let new = round.manifest().times;
+    let keeps_shut = |first: Times, next: Times| {
+        first.close_ms <= next.open_ms + 1 && next.open_ms + BRIEF_WAIT_MS < first.cutoff_ms
+    };
+    for note in office.latest_on(draft.register.id())? {
+        let (id, Some(other)) = (note.terms.id, note.times) else { continue };
+        if own.iter().any(|it| it.id == id) || !(keeps_shut(other, new) || keeps_shut(new, other)) {
+            continue;
+        }
+        let standing = Board::of(&draft.register)?.standing(id)?.agreed().flatten();
+        if standing.is_some_and(|it| it.is_final() || it == Standing::Sealed) {
+            continue;
+        }
+        ensure!(
+            !keeps_shut(other, new),
+            "nothing was sent. One vote on these letters takes ballots at a time, and round {id:.12} does so until its \
+             cutoff, {}. Open this vote no sooner, or correct that one with a shorter closing_period",
+            utc(other.cutoff_ms.next_multiple_of(1000))
+        );
+        bail!(
+            "nothing was sent. One vote on these letters takes ballots at a time, and this one would do so until {}, \
+             though round {id:.12} opens at {}. Close this vote sooner, or set a shorter closing_period",
+            utc(new.cutoff_ms),
+            utc(other.open_ms)
+        );
+    }
+    Ok(())
 }
 
 /// The rounds with the draft's title, if enough servers agree on them.

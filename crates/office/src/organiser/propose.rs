@@ -193,6 +193,7 @@ pub fn prepare(folder: &Folder, request: &Request) -> Result<Prepared> {
         ensure!(!folder.has(name)?, Refusal::LeftOver { name });
     }
     let draft = &unsent.draft;
+    other_votes::check_closing_periods(&office, draft, &vote)?;
     let earlier_registers = line.as_ref().map(Line::earlier_registers).unwrap_or_default();
     let Precedents { warnings, mut has_papers } =
         Precedents::of(folder, draft, own.as_ref(), &earlier_registers)?;

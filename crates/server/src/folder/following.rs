@@ -17,8 +17,8 @@ use super::{
     error::{At, FolderError},
     files::{Lock, list, unless_missing, write},
     item::{
-        APPROVED, BEGUN, JOURNAL, KEY_RETIRED, PROPOSAL, RECORDED, REMOVED, RETIRED, STALE,
-        WITHDRAWN,
+        APPROVED, BEGUN, JOURNAL, KEY_RETIRED, KNOWN, PAST_REGISTER, PROPOSAL, RECORDED, REMOVED,
+        RETIRED, SEALED, STALE, WITHDRAWN,
     },
     proposals::bears_out,
     round::CONSENT,
@@ -102,10 +102,21 @@ impl ItemFolder {
         if keep == Keep::Chain {
             return delete_unless_busy(&self.data_dir().join("blobs"));
         }
-        let mut kept =
-            vec![PROPOSAL, APPROVED, RETIRED, REMOVED, STALE, KEY_RETIRED, WITHDRAWN, RECORDED];
-        // A later round brings its register back, and the node must then know how it has voted, if at all.
-        kept.extend((self.kind() == Kind::Register).then_some(JOURNAL));
+        let mut kept = vec![PROPOSAL, APPROVED, RETIRED, REMOVED, STALE];
+        kept.extend([SEALED, KEY_RETIRED, WITHDRAWN, RECORDED]);
+        if self.kind() == Kind::Register {
+            // A later round brings its register back, and the node must then know how it has voted, if at all.
+            kept.push(JOURNAL);
+            // A move needs no room, and a removal may be meant to make some.
+            let (file, past) = (self.document_file(), self.path().join(PAST_REGISTER));
+            if self.try_has(BEGUN)? {
+                unless_missing(move_durably(&file, &past)).at(&file)?;
+            }
+            // Without these, the node would sign a successor that passes over this register and its changes.
+            if self.try_has(PAST_REGISTER)? {
+                kept.extend([PAST_REGISTER, KNOWN]);
+            }
+        }
         if keep == Keep::Manifest {
             kept.extend([self.kind().file_name(), BEGUN, CONSENT]);
         }
@@ -191,6 +202,18 @@ impl RegisterFolder {
             folder.mark(BEGUN)?;
         }
         Ok(folder)
+    }
+
+    /// Notes whether round `id` has a result, or is on its way to one.
+    pub(crate) fn note_seal(&self, id: RoundId, standing: Standing) -> Result<(), FolderError> {
+        let folder = self.node.round(id);
+        if folder.try_register()?.is_none_or(|named| named.id() != self.id()) {
+            return Ok(());
+        }
+        match standing {
+            Standing::Sealed | Standing::Retired => folder.mark(SEALED),
+            _ => folder.unmark(&[SEALED]),
+        }
     }
 
     /// Follows this board's final standing for `id`.

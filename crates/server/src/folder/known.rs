@@ -29,10 +29,9 @@ use super::{
     Folder, RegisterFolder, RoundFolder, RoundState,
     error::{At, FolderError},
     files::{read_if_there, unless_missing, write, write_json},
-    item::{CHANGES, KEY_RETIRED, RECORDED},
+    item::{CHANGES, KEY_RETIRED, KNOWN, PAST_REGISTER, RECORDED},
 };
 
-const KNOWN: &str = "known";
 const GIVEN_UP: &str = "given-up";
 /// A power cut leaves zeros in whole sectors.
 const SECTOR_LEN: usize = 512;
@@ -223,7 +222,8 @@ impl RegisterFolder {
         length(KNOWN).max(length(CHANGES))
     }
 
-    /// What this node knows of the register. Rounds that are given up do not count as unfinished.
+    /// What this node knows of the register. Rounds that are given up do not count as unfinished, and nor do those of
+    /// a board that the operator has removed.
     pub fn knowledge(&self) -> Result<Knowledge, FolderError> {
         let log = read_if_there(&self.path().join(KNOWN))?.unwrap_or_default();
         let mut changes = Vec::new();
@@ -238,9 +238,10 @@ impl RegisterFolder {
             }
             changes = parse_changes(&self.change_list()?).unwrap_or_default();
         }
+        let is_gone = self.try_has(PAST_REGISTER)? && self.state() != RoundState::Approved;
         let mut unfinished = Vec::new();
         for id in summary.unfinished {
-            if !self.node.round(id).needs_no_board()? {
+            if !is_gone && !self.node.round(id).needs_no_board()? {
                 unfinished.push(id);
             }
         }

@@ -6,9 +6,11 @@
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use parmix_api::RoundState;
-use parmix_crypto::sign::{SigningKey, VerifyingKey};
+use parmix_crypto::{
+    Digest,
+    sign::{SigningKey, VerifyingKey},
+};
 use parmix_protocol::{
-    federation::Document,
     register::{
         Endorsement, Lineage, Register, RegisterError, RegisterId, RegisterState, Role, Succession,
         Veto,
@@ -21,7 +23,7 @@ use super::{
     Folder, RegisterFolder,
     error::{At, FolderError},
     files::{Lock, read_if_there, unless_missing, write},
-    item::CHANGES,
+    item::{CHANGES, PAST_REGISTER, SEALED},
 };
 
 impl Folder {
@@ -45,17 +47,17 @@ impl Folder {
         Ok(unless_missing(path.metadata()).at(&path)?.map(|file| file.len()))
     }
 
-    /// The registers of a line whose files the node holds, those that it runs first.
+    /// The registers of a line that the node holds or remembers, those that it has agreed to first.
     pub(crate) fn registers_of(
         &self,
         line: RegisterId,
     ) -> Result<Vec<(RegisterFolder, Arc<Register>)>, FolderError> {
         let mut held = Vec::new();
         for folder in self.registers()? {
-            if let Some(Document::Register(register)) = folder.document_if_sound()?
+            if let Some(register) = folder.remembered()?
                 && register.line() == line
             {
-                held.push((folder, register));
+                held.push((folder, Arc::new(register)));
             }
         }
         held.sort_by_cached_key(|(folder, _)| !folder.takes_part());
@@ -135,7 +137,7 @@ impl Folder {
         let mut known = BTreeMap::new();
         let held = self.registers_of(lineage.line())?;
         for (folder, register) in &held {
-            if folder.was_approved()? {
+            if folder.was_approved()? || folder.try_has(PAST_REGISTER)? {
                 lineage.insert(register)?;
                 known.insert(register.id(), folder.knowledge()?);
             }
@@ -231,6 +233,33 @@ impl Folder {
             Ok(())
         };
         self.update_lineage(successor, sign).map(drop)
+    }
+
+    /// The votes that the operator has approved on a register, and has not retired.
+    pub(crate) fn approved_votes(&self, register: RegisterId) -> Result<Vec<Digest>, FolderError> {
+        let mut votes = Vec::new();
+        for item in self.items()?.iter().filter(|it| it.is_approved() && !it.is_retired()) {
+            let place = item.read_proposal()?.and_then(|proposal| proposal.terms.on);
+            votes.extend(place.filter(|on| on.register == register).map(|on| on.vote));
+        }
+        Ok(votes)
+    }
+
+    /// A round of `vote` that this node has seen sealed, on another register than `besides`. It takes no board.
+    pub fn held_elsewhere(
+        &self,
+        vote: Digest,
+        besides: RegisterId,
+    ) -> Result<Option<Digest>, FolderError> {
+        for round in self.rounds()? {
+            let place = round.read_proposal()?.and_then(|proposal| proposal.terms.on);
+            if place.is_some_and(|on| on.vote == vote && on.register != besides)
+                && round.try_has(SEALED)?
+            {
+                return Ok(Some(round.digest()));
+            }
+        }
+        Ok(None)
     }
 
     /// Refuses a register that names a line which this node runs, and has another roll or other issuers.

@@ -19,7 +19,7 @@ use super::{
     Folder, ItemFolder, RoundFolder, Settings, create_private_dir,
     error::{At, FolderError},
     files::{Lock, destroy_seed, list, list_secrets, random_seed, read_if_there, write},
-    item::{APPROVED, REMOVED, RETIRED, ROLL},
+    item::{APPROVED, PAST_REGISTER, REMOVED, RETIRED, ROLL},
     one_time_keys::{box_key, read_name},
     round::set_roll_aside,
 };
@@ -37,6 +37,7 @@ const LEFT: &str = "left";
 /// | `roll.sums` | the roll's hash and checksums, so that a start need not read it | made again |
 /// | `changes.bin` | a successor's list of changes | fetched again |
 /// | `known` | the changes and rounds that the node has seen or backed, by which it judges a successor | made again as the board replays |
+/// | `past-register.json` | its file, once it has run and been removed. `known` then stays too | the node judges a successor as if it had never run this |
 /// | `journal/` | the node's votes | the node stays silent until it is safe to vote |
 /// | `data/` | the board | fetched again |
 /// | `acts/` | what the operator has signed for the board, a file for each round or series | approvals are written again |
@@ -126,6 +127,17 @@ impl RegisterFolder {
         let path = self.document_file();
         let register = Register::parse(&fs::read(&path).at(&path)?).ok();
         register.filter(|register| register.id() == self.id()).ok_or(FolderError::Corrupt(path))
+    }
+
+    /// The checked file, also of a register that has run and been removed. `None` if it is missing or damaged.
+    pub(crate) fn remembered(&self) -> Result<Option<Register>, FolderError> {
+        for path in [self.document_file(), self.path().join(PAST_REGISTER)] {
+            let register = read_if_there(&path)?.and_then(|bytes| Register::parse(&bytes).ok());
+            if let Some(register) = register.filter(|register| register.id() == self.id()) {
+                return Ok(Some(register));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether the node has its record of its own votes. After a restore it has none.

@@ -38,6 +38,7 @@ const OVERDUE_AFTER_MS: u64 = 24 * 3_600_000;
 /// | `data/` | blobs; in version 3, the board too | fetched again |
 /// | `data/inputs/` | the inputs, and a checkpoint of the round | built anew from the board |
 /// | `begun` | marks that the board has approved it | marked again |
+/// | `sealed` | marks that it is sealed and not aborted, so that the node passes the roll to no second round of its vote | marked again |
 /// | `key-retired` | marks that the board has retired the round's key | a node that was away asks the others |
 /// | `withdrawn` | marks that it ended unopened, with no record | the same |
 /// | `recorded` | marks that the operator has shown its whole record | give `parmix retire --record` again |

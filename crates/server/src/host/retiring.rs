@@ -1,10 +1,10 @@
 //! The end of a round's secret (spec 3.18). It follows the board, and no clock has a say.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parmix_core::{Event, disk::Disk};
 use parmix_crypto::RoundId;
-use parmix_protocol::Progress;
+use parmix_protocol::{Progress, register::Standing};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
@@ -55,9 +55,10 @@ fn holds_record(node: &Node, progress: &Progress) -> bool {
         && progress.record_blobs().iter().all(|held| node.files.holds(held.blob))
 }
 
-/// Destroys the secret of each round that the board has retired, aborted or withdrawn, whether or not it ever began.
+/// Notes each round's seal. Destroys the secret of each that the board has retired, aborted or withdrawn, whether or not
+/// it ever began.
 pub(super) async fn destroy_secrets(node: Arc<RegisterNode>) -> Result<(), Error> {
-    let mut destroyed = BTreeSet::new();
+    let mut followed = BTreeMap::new();
     loop {
         let (state, mut has_failed) = (node.core.state(), false);
         if state.height() > 0 {
@@ -65,8 +66,9 @@ pub(super) async fn destroy_secrets(node: Arc<RegisterNode>) -> Result<(), Error
             spawn_blocking(move || folder.note_begun()).await??;
         }
         for (position, listed) in state.listed().iter().enumerate() {
-            let is_over = listed.standing.is_final();
-            if listed.is_series || !is_over || destroyed.contains(&position) {
+            let standing = listed.standing;
+            let is_due = standing.is_final() || standing == Standing::Sealed;
+            if listed.is_series || !is_due || followed.get(&position) == Some(&standing) {
                 continue;
             }
             // A stored board may list an id twice, and then only its last entry counts.
@@ -74,9 +76,17 @@ pub(super) async fn destroy_secrets(node: Arc<RegisterNode>) -> Result<(), Error
                 continue;
             }
             let (folder, id) = (node.folder.clone(), RoundId(listed.id));
-            let standing = listed.standing;
-            match spawn_blocking(move || folder.end_round(id, standing)).await? {
-                Ok(()) => drop(destroyed.insert(position)),
+            let follow = move || {
+                // A mark that fails must not put off the end of the secret.
+                let noted = folder.note_seal(id, standing);
+                if standing.is_final() { folder.end_round(id, standing).and(noted) } else { noted }
+            };
+            match spawn_blocking(follow).await? {
+                Ok(()) => drop(followed.insert(position, standing)),
+                Err(error) if standing == Standing::Sealed => {
+                    has_failed = true;
+                    tracing::warn!(%error, "cannot note the seal of round {id:.12}; trying again in a minute");
+                }
                 // The record is served whether or not the secret can be destroyed.
                 Err(error) => {
                     has_failed = true;

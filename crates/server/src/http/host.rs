@@ -45,6 +45,7 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Site>> {
         .routes(routes!(propose))
         .routes(routes!(super::lines::lineage, super::lines::take_lineage))
         .routes(routes!(super::lines::knowledge))
+        .routes(routes!(super::lines::votes))
         .routes(routes!(alive))
         .routes(routes!(all_ready))
         .routes(routes!(super::machine::all_metrics))

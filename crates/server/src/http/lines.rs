@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Extension,
+    Extension, Json,
     body::{Body, to_bytes},
     extract::{Path, State},
     http::StatusCode,
@@ -12,6 +12,7 @@ use axum::{
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parmix_api::Problem;
+use parmix_crypto::Digest;
 use parmix_protocol::register::{Lineage, Register, RegisterId};
 use tokio::{task::spawn_blocking, time::timeout};
 
@@ -119,7 +120,7 @@ pub(super) async fn knowledge(
         return BUSY.into_response();
     };
     let read = move |_: &Folder, _: &Register| {
-        let is_held = register.read().is_ok_and(|held| held.line() == line);
+        let is_held = register.remembered()?.is_some_and(|held| held.line() == line);
         let knowledge = is_held.then(|| register.knowledge()).transpose()?;
         Ok(knowledge.and_then(|knowledge| borsh::to_vec(&knowledge).ok()))
     };
@@ -136,4 +137,21 @@ pub(super) async fn knowledge(
         Ok(None) => problem(StatusCode::NOT_FOUND, "this node does not hold that register"),
         Err(response) => response,
     }
+}
+
+/// The votes that this node's operator has approved on one register of a line, each by the id of its first proposal.
+#[utoipa::path(get, path = "/v1/lines/{line}/{register}/votes", tag = "organiser",
+    params(
+        ("line" = RegisterId, Path, description = "The id of the line's first register."),
+        ("register" = RegisterId, Path, description = "The register's id."),
+    ),
+    responses((status = OK, body = Vec<Digest>), (status = NOT_FOUND, body = Problem), Unavailable),
+)]
+pub(super) async fn votes(
+    State(site): State<Arc<Site>>,
+    Extension(origin): Extension<Origin>,
+    Path((line, id)): Path<(RegisterId, RegisterId)>,
+) -> Response {
+    let Some(_permit) = site.line_readers.take(origin) else { return BUSY.into_response() };
+    on_line(&site, line, move |folder, _| folder.approved_votes(id)).await.map(Json).into_response()
 }

@@ -7,10 +7,10 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_client::{
-    line::{fetch_lineage, post_lineage},
+    line::{fetch_lineage, fetch_votes, post_lineage},
     printable,
 };
-use parmix_crypto::sign::SigningKey;
+use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{
     Action,
     register::{Endorsement, Knowledge, Lineage, Missing, Register, Role, parse_changes},
@@ -82,6 +82,11 @@ impl Offer {
             }
             block_on(async { Ok(fetch_lineage(&mut self.lineage, &urls, &options()).await?) })?;
         }
+    }
+
+    /// The votes that wait for it to start.
+    pub fn votes(&self) -> Result<Vec<Digest>> {
+        block_on(async { Ok(fetch_votes(&self.successor, &options()).await?) })
     }
 
     /// What it changes.

@@ -1,10 +1,12 @@
 """P22: nothing moves the cutoff without cause. Two plans on the same letters set no closing period, and no node has a fault. A vote of an hour is followed,
-a minute after its close, by one of ten minutes. In the control the first plan says `closing_period = "10s"`, which was the default of 0.6.0.
+a minute after its close, by a short one. That cannot open in the first's closing period, so it must be refused, and then keeps the times
+that the refusal allows. A vote whose own closing period would keep another shut is refused too.
+In the control the first plan says `closing_period = "10s"`, which was the default of 0.6.0.
 """
 
 import time
 
-from rig import CONTROL, promises, until, within
+from rig import CONTROL, promise, promises, until, within
 from rig.life import Life
 
 
@@ -21,15 +23,25 @@ with Life() as cluster:
     links, register = cluster.invite("agm"), cluster.register("agm")
     cluster.await_standing(register, first, "open")
     cluster.cast("agm", list(links.values())[:6])
-    cluster.later("election", "agm", open=at(close + 60), cutoff=at(close + 660))
+    cluster.later("election", "agm", open=at(opening := close + 60), cutoff=at(close + 960))
     cluster.edit("election", "\ncutoff =", "\nclose =")
-    print(cluster.run("propose", cwd="election", say="no\n").text)
+    if not CONTROL:
+        said = cluster.run("propose", cwd="election", say="yes\n")
+        promise(said.code == 1 and first[:12] in said.err, f"a vote that cannot open on time was proposed: {said}")
+        cluster.edit("election", at(opening), at(opening := close + 300))
     second = cluster.propose("election")
     cluster.approve(second)
     until("the second vote's key", lambda: cluster.get("n1", cluster.path("election") + "/v1/key"))
-    cluster.skip(close + 5 - time.time())
-    time.sleep(12)
-    cluster.skip(close + 58 - time.time())
+    cluster.later("later", "agm", open=at(close + 9000), cutoff=at(close + 9600))
+    cluster.propose("later")
+    cluster.later("before", "agm", open=at(close + 5000), cutoff=at(close + 8940))
+    cluster.edit("before", "\ncutoff =", "\nclose =")
+    said = cluster.run("propose", cwd="before", say="yes\n")
+    promise(said.code == 1 and "closing_period" in said.err, f"a vote that keeps an earlier proposal shut was proposed: {said}")
+
+    cluster.skip(close - 2 - time.time())
+    time.sleep(19)
+    cluster.skip(opening - 2 - time.time())
     is_open = within(25, lambda: cluster.standing(register, second) == "open")
     moved_s = (cluster.status("n1", "election")["cutoff_ms"] - cluster.times("election")["cutoff_ms"]) / 1000
     print(cluster.run("status", cwd="election").out)
