@@ -79,7 +79,7 @@ async fn request(
 
 #[utoipa::path(post, path = "/api/votes/{vote}/desk/requests/{ticket}", tag = "clerk", responses((status = OK, body = Outcome)))]
 async fn confirm(clerk: Clerk, Path((vote, ticket)): Path<(String, Digest)>) -> Answer<Outcome> {
-    blocking(move || Ok(clerk.desk(&vote)?.confirm(ticket)?)).await
+    blocking(move || clerk.confirm(&vote, ticket)).await
 }
 
 #[utoipa::path(delete, path = "/api/votes/{vote}/desk/requests/{ticket}", tag = "clerk", responses((status = OK)))]

@@ -85,6 +85,12 @@ impl Desk {
         help_desk::request(&self.folder, &self.directory, &self.clerk, change)
     }
 
+    /// Who asked for this, if it still waits.
+    pub fn asker(&self, ticket: Digest) -> Result<Option<String>> {
+        let pending = help_desk::pending(&self.folder)?;
+        Ok(pending.into_iter().find(|it| it.ticket == ticket).map(|it| it.by))
+    }
+
     pub fn confirm(&self, ticket: Digest) -> Result<Outcome> {
         help_desk::confirm(&self.folder, &self.clerk, ticket)
     }

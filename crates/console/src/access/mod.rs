@@ -17,6 +17,8 @@ use axum::{
     http::{Method, StatusCode, header, request::Parts},
 };
 use cookie::{Cookie, SameSite};
+use parmix_crypto::Digest;
+use parmix_office::{help_desk::Outcome, names};
 use parmix_system::unix_ms;
 use serde::Deserialize;
 
@@ -168,6 +170,24 @@ impl Officer {
 impl Clerk {
     pub fn desk(&self, vote: &str) -> Result<Desk, Problem> {
         Desk::open(&*self.gate.workspace.vote(vote)?, &self.person.name)
+    }
+
+    /// Carries out a request, unless one person may hold both the account that asked and this one.
+    pub fn confirm(&self, vote: &str, ticket: Digest) -> Result<Outcome, Problem> {
+        let (desk, name) = (self.desk(vote)?, &self.person.name);
+        // The desk itself refuses whoever asked.
+        if let Some(asker) = desk.asker(ticket)?.filter(|asker| !names::same(asker, name))
+            && let Some(holder) = self.gate.people.holder_of_both(&asker, name)
+        {
+            return Err(Problem::new(
+                StatusCode::FORBIDDEN,
+                format!(
+                    "{holder} could hold both your account and that of {asker}, who asked for this. It needs the first \
+                     officer, or somebody else whom {holder} did not add."
+                ),
+            ));
+        }
+        Ok(desk.confirm(ticket)?)
     }
 }
 

@@ -1,6 +1,9 @@
 //! Who may sign in. Everybody joins by a link that works once, so nobody else ever knows their password.
 
-use std::path::PathBuf;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
 use anyhow::Result;
 use axum::http::StatusCode;
@@ -62,6 +65,12 @@ struct Invitation {
 struct Staff {
     accounts: Vec<Account>,
     invitations: Vec<Invitation>,
+    /// For each [`folded`] name that an officer has added, the officers who may hold it too. Whoever makes a link can use it.
+    ///
+    /// A name is absent if its link came from the command. Such an officer is listed for nobody, since the command's user
+    /// has the issuer's key. An entry outlasts its account, whose requests may still wait.
+    #[serde(default)]
+    makers: BTreeMap<String, BTreeSet<String>>,
 }
 
 /// A row of the list of people.
@@ -91,8 +100,15 @@ impl People {
         self.staff.lock().account(name).cloned()
     }
 
+    /// Somebody who may hold both of two names' accounts.
+    pub fn holder_of_both(&self, one: &str, other: &str) -> Option<String> {
+        let staff = self.staff.lock();
+        let holder = staff.holders(one).intersection(&staff.holders(other)).next()?.clone();
+        Some(staff.account(&holder).map_or(holder, |account| account.person.name.clone()))
+    }
+
     pub fn list(&self, now_ms: u64) -> Vec<Colleague> {
-        let Staff { accounts, invitations } = self.staff.lock().clone();
+        let Staff { accounts, invitations, .. } = self.staff.lock().clone();
         let mut list = Vec::new();
         for Account { person: Person { name, role }, .. } in accounts {
             list.push(Colleague { name, role, has_joined: true });
@@ -127,7 +143,7 @@ impl People {
     }
 
     pub fn invited(&self, token: &str, now_ms: u64) -> Result<Invited, Problem> {
-        self.staff.lock().invited(token, now_ms)
+        Ok(self.staff.lock().invitation(token, now_ms)?.invited.clone())
     }
 
     /// Uses a link up. `wished_name` counts only if the link has no name.
@@ -139,9 +155,11 @@ impl People {
         now_ms: u64,
     ) -> Result<Account, Problem> {
         self.change(|staff| {
-            let Invited { name, role } = staff.invited(token, now_ms)?;
+            let Invitation { invited: Invited { name, role }, by, .. } =
+                staff.invitation(token, now_ms)?.clone();
             let name = staff.free_name(name.as_deref().unwrap_or(wished_name))?;
             staff.invitations.retain(|invitation| invitation.token != Fingerprint::of(token));
+            staff.note_maker(&name, by.as_deref());
             let account = Account { person: Person { name, role }, password_hash };
             staff.accounts.push(account.clone());
             Ok(account)
@@ -183,10 +201,26 @@ impl Staff {
         self.accounts.iter().find(|account| folded(&account.person.name) == folded(name))
     }
 
-    fn invited(&self, token: &str, now_ms: u64) -> Result<Invited, Problem> {
+    fn holders(&self, name: &str) -> BTreeSet<String> {
+        let makers = self.makers.get(&folded(name)).into_iter().flatten().cloned();
+        makers.chain([folded(name)]).collect()
+    }
+
+    fn note_maker(&mut self, name: &str, maker: Option<&str>) {
+        match maker {
+            None => _ = self.makers.remove(&folded(name)),
+            Some(maker) if self.makers.contains_key(&folded(maker)) => {
+                let holders = self.holders(maker);
+                self.makers.entry(folded(name)).or_default().extend(holders);
+            }
+            Some(_) => _ = self.makers.insert(folded(name), BTreeSet::new()),
+        }
+    }
+
+    fn invitation(&self, token: &str, now_ms: u64) -> Result<&Invitation, Problem> {
         let token = Fingerprint::of(token);
         match self.invitations.iter().find(|invitation| invitation.token == token) {
-            Some(invitation) if now_ms < invitation.expires_ms => Ok(invitation.invited.clone()),
+            Some(invitation) if now_ms < invitation.expires_ms => Ok(invitation),
             _ => Err(Problem::new(
                 StatusCode::GONE,
                 "This link has been used, or is too old. Ask an officer for a new one.",
@@ -253,6 +287,35 @@ mod tests {
         let spare = invite(&people, "Cy", "Bo");
         people.remove("Bo").unwrap();
         assert!(people.invited(&spare, 0).is_err());
+    }
+
+    #[test]
+    fn an_added_officer_and_all_whom_they_add_are_one_person() {
+        let (dir, people) = with_officer();
+        let add = |name, by| people.join(&invite(&people, name, by), "", "hash".into(), 0).unwrap();
+        for (name, by) in [("Bo", "Ada"), ("Cy", "Ada"), ("Di", "Bo"), ("Ed", "Bo"), ("Fay", "Di")]
+        {
+            add(name, by);
+        }
+        // Neither a removal nor another's link for the same name hides who made a waiting request.
+        people.remove("Di").unwrap();
+        people.remove("Ed").unwrap();
+        add("ED", "Cy");
+        let restarted = People::open(dir.path().join("people.json")).unwrap();
+        for (one, other) in [("Bo", "Di"), ("Di", "Bo"), ("Ed", "Fay"), ("Fay", "Bo")] {
+            assert_eq!(restarted.holder_of_both(one, other).as_deref(), Some("Bo"));
+        }
+        for (one, other) in [("Ada", "Bo"), ("Bo", "Cy"), ("Fay", "Cy"), ("Fay", "Ada")] {
+            assert_eq!(restarted.holder_of_both(one, other), None);
+        }
+
+        people.remove("Fay").unwrap();
+        add("Fay", "Ada");
+        assert_eq!(people.holder_of_both("Fay", "Bo"), None);
+        people.remove("Ada").unwrap();
+        add("Ada", "Bo");
+        add("Gus", "Ada");
+        assert_eq!(people.holder_of_both("Gus", "Bo").as_deref(), Some("Bo"));
     }
 
     #[test]
