@@ -379,8 +379,9 @@ async fn tls(folder: &Folder, settings: &Settings) -> Result<Finding> {
         Some(_) if !is_https => (Grade::Fail, "there is a certificate, but the URL is http".into()),
         Some(tls) => {
             let stored = Certificate::load(folder.path(), tls)?.validity();
+            let usable = stored.filter(|it| (it.from_ms..it.until_ms).contains(&unix_ms()));
             match served_certificate(&url).await.filter(|&served| Some(served) != stored) {
-                Some(served) if stored.is_some_and(|it| it.until_ms > served.until_ms) => {
+                Some(served) if usable.is_some_and(|it| it.until_ms > served.until_ms) => {
                     let (grade, words) = certificate(Some(served), unix_ms());
                     let advice = "That is the one in use, and the node has a later one on its disk; reload it";
                     (grade, format!("{words}. {advice}"))
@@ -417,7 +418,11 @@ fn certificate(validity: Option<Validity>, now_ms: u64) -> Finding {
     let Some(validity) = validity else {
         return (Grade::Warn, "no certificate yet; once the node runs, its log says why".into());
     };
-    let end = utc(validity.until_ms);
+    let (start, end) = (utc(validity.from_ms), utc(validity.until_ms));
+    if now_ms < validity.from_ms {
+        let advice = "use one that is valid now, or check this machine's clock";
+        return (Grade::Fail, format!("the certificate is not valid before {start}; {advice}"));
+    }
     if now_ms >= validity.until_ms {
         return (Grade::Fail, format!("the certificate expired on {end}; renew it"));
     }
