@@ -6,7 +6,7 @@
 
 **Cause.** The check for an open round of the earlier version ran at every start, on whatever blocks were stored.
 
-**Fix.** It passes over a register on which the node has lost its journal, once this version has run on the folder. The package's `preinst` goes by the same files. The first fix asked only the latter, which was [bug 1564](bug-1564-a-trial-start-ended-the-check.md).
+**Fix.** It passes over a register on which 0.5.0 has done no work since this version last started. The package's `preinst` goes by the same files. Two earlier rules were wrong: see [bug 1699](bug-1699-a-node-that-missed-an-old-vote.md).
 
 **Cost.** None.
 

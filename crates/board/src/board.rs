@@ -66,6 +66,11 @@ pub fn has_whole_journal(journal_dir: &Path, data_dir: &Path) -> Result<bool, Er
     Ok(!is_short && has_journal(journal_dir)?)
 }
 
+/// The last view in the files of votes that releases up to 0.5.0 write. This program removes them at its first sync.
+pub fn last_old_view(journal_dir: &Path) -> Result<Option<u64>, Error> {
+    VoteFiles::within(journal_dir.join("board")).last_old_view()
+}
+
 fn mark_path(journal_dir: &Path) -> PathBuf {
     journal_dir.join("board/mark")
 }

@@ -93,7 +93,7 @@ mod watched;
 extern crate self as parmix_board;
 
 pub use app::{App, Proposal, Verdict, Work};
-pub use board::{Board, has_journal, has_whole_journal, init_journal};
+pub use board::{Board, has_journal, has_whole_journal, init_journal, last_old_view};
 pub use config::{Config, Timeouts};
 pub use error::Error;
 pub use health::{Health, Mode};

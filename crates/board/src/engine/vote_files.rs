@@ -69,6 +69,10 @@ impl VoteFiles {
         path == self.folder.join(LOG)
     }
 
+    pub fn last_old_view(&self) -> Result<Option<u64>, Error> {
+        Ok(self.old_files()?.into_iter().map(|(view, _)| view).max())
+    }
+
     fn log(&self) -> Result<Option<PathBuf>, Error> {
         let path = self.folder.join(LOG);
         Ok(path.try_exists().map_err(Error::disk(&path))?.then_some(path))

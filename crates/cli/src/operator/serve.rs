@@ -6,8 +6,12 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Context, Result};
-use parmix_server::{LogWriter, Options};
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use parmix_client::Client;
+use parmix_office::blocking::block_on;
+use parmix_protocol::{Round, Stage};
+use parmix_server::{LogWriter, Options, folder::Folder};
 use tracing_subscriber::EnvFilter;
 
 use super::place::NodeDir;
@@ -64,9 +68,49 @@ pub fn run(args: Args) -> Result<ExitCode> {
     parmix_system::make_room_for_files();
 
     let Args { node, events, clock_offset_file, stop_on_failure, .. } = args;
-    let dir = node.folder().path().into();
-    let served = parmix_server::serve(&Options { dir, events, clock_offset_file, stop_on_failure });
+    let folder = node.folder();
+    let options = Options { dir: folder.path().into(), events, clock_offset_file, stop_on_failure };
+    let served = refuse_open_old_round(&folder).and_then(|()| Ok(parmix_server::serve(&options)?));
     log.finish();
     served?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// The node's own blocks do not show a round that opened while it was down, nor whether one that its body declined still
+/// runs. So the first start after an upgrade asks the servers. It goes ahead if too few answer, as when all upgrade at once.
+fn refuse_open_old_round(folder: &Folder) -> Result<()> {
+    // The node itself reports a folder that cannot be read.
+    if folder.has_run_this_version().unwrap_or(true) {
+        return Ok(());
+    }
+    let mut suspects = Vec::new();
+    for kept in folder.rounds().unwrap_or_default() {
+        let is_retired_here = kept.is_approved() && kept.is_retired();
+        let round = kept.manifest().ok().filter(|_| !is_retired_here && !kept.is_key_retired());
+        suspects.extend(
+            round.filter(|it| it.manifest().is_outdated() && it.manifest().register.is_some()),
+        );
+    }
+    if suspects.is_empty() {
+        return Ok(());
+    }
+    block_on(async {
+        try_join_all(suspects.into_iter().map(refuse_if_open)).await?;
+        Ok(())
+    })
+}
+
+async fn refuse_if_open(round: Round) -> Result<()> {
+    let client = Client::new(round.into(), vec![], parmix_client::Options::default())?;
+    let statuses = client.statuses().await;
+    let stage = client.overview_of(&statuses).map(|status| status.stage);
+    let is_open = stage.is_ok_and(|stage| (Stage::Intake..Stage::Published).contains(&stage));
+    ensure!(
+        !is_open || client.given_up(&statuses).await.is_some(),
+        "round {0:.12} is of protocol version 4 and is not finished, so this program will not start, and has changed \
+         nothing. The servers still run that round. Run parmix 0.5.0 until it has ended. If it will never finish, have a \
+         majority of the servers run `parmix give-up`, or if you approved it, run `parmix retire --round {0:.12} --unfinished`",
+        client.round().id()
+    );
+    Ok(())
 }

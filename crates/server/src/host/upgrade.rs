@@ -25,9 +25,8 @@ pub(super) fn refuse_unfinished_round(folder: &Folder) -> Result<(), Error> {
         let Some(register) = round.manifest().register.map(|id| folder.register(id)) else {
             continue;
         };
-        // A node that was restored since the upgrade may only lack the round's end. That this version has run here is not
-        // enough, since release 0.5.0 can run on the folder afterwards.
-        if register.has_lost_journal()? && folder.has_run_this_version()? {
+        // There is then no way back, and the node has met the round while catching up. It may only lack the round's end.
+        if folder.has_taken_over(&register)? {
             continue;
         }
         if round.manifest().is_outdated() && unfinished_rounds(&register)?.contains(&round.id()) {
