@@ -1,6 +1,6 @@
 //! The columns of a list that make up the address on a printed letter.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::{
     names::{same, skeleton},
@@ -96,6 +96,26 @@ pub fn postal_columns(plan: &Plan, headings: &[String]) -> Vec<usize> {
             headings.iter().filter(|it| is_usual_part(it, headings)).filter_map(position).collect()
         }
     }
+}
+
+/// A column `state` may hold a member's standing, such as "in arrears". Only between two lines of an address is it taken
+/// for one without the organiser's word.
+pub fn refuse_unsure_state(plan: &Plan, headings: &[String]) -> Result<()> {
+    if plan.address_columns.is_some() {
+        return Ok(());
+    }
+    let is_line = |heading: Option<&String>| heading.is_some_and(|it| is_usual_part(it, headings));
+    for (at, heading) in headings.iter().enumerate() {
+        let neighbours = [at.wrapping_sub(1), at + 1].map(|at| headings.get(at));
+        ensure!(
+            skeleton(heading) != "state"
+                || !is_line(Some(heading))
+                || neighbours.into_iter().all(is_line),
+            "it is not certain that the column {heading:?} is part of the postal address. Name the address's columns in \
+             address_columns"
+        );
+    }
+    Ok(())
 }
 
 /// Refuses a workbook in which a name or an address would not reach a letter or a printer as the sheet shows it.

@@ -185,6 +185,10 @@ pub fn preview(plan: &Plan, list: &impl Chunks) -> Result<String> {
     if !plan.printed_letters {
         return Ok(String::new());
     }
+    // A vote keeps the address that it was first proposed with.
+    if !files::exists(&plan.folder.path(files::REGISTER))? {
+        address::refuse_unsure_state(plan, list.head().headings())?;
+    }
     let Layout { template, address, .. } = Layout::new(plan, list.head())?;
     let mut first = list.head().without_rows();
     let keep_first = |chunk: &List| {
