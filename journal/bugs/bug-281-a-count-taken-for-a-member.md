@@ -16,4 +16,8 @@ A list of exceptions in `round.toml` was the other way, but a block with 200 fla
 
 **Tests.** `a_total_a_footer_or_a_rule_is_refused_at_its_line` and `a_member_who_looks_like_none_passes_only_with_the_registers_count` in `cli/tests/organiser/lists.rs`.
 
-**Still open on 2027-01-10.** A footer or a hidden row is taken for a member if the stated `member_count` happens to fit. **No test shows it.** The list and its count agree, as a right one's would.
+**Still open on 2027-01-10.** A footer or a hidden row is taken for a member if the stated `member_count` happens to fit. Expected to fail: `bug_281_*`.
+
+**Why no fix is possible.** In that case an export has lost its last member, and ends in the footer `2027,Annual Register`. Another society has the very same file and count, and its member 2027 is a firm called Annual Register. The program gets the same bytes from both, so it must wrong one of them.
+We looked again at refusing every doubtful row, where `propose` now warns. That brings back the first half of this bug, since `Flat 5` then has no way in, and still misses this footer. Hidden rows are no different: a sheet that is left filtered hides true members, and the count is then the only evidence, and says that they belong.
+Only a second list of the ids, from another source, could tell. Whoever has one can compare the two.

@@ -14,4 +14,12 @@ Rules that are built in mend both today, and grow old with the program, while a 
 
 Tests: `rules_that_disagree_move_no_time_in_silence`, `rules_of_2026_and_old_names_are_known_whatever_the_machine_has`.
 
-**Still open on 2027-01-10.** If both the machine's rules for a time zone and parmix's own are out of date, the close is an hour off. **No test shows it.** No program can know of rules that it lacks.
+**Still open on 2027-01-10.** If both the machine's rules for a time zone and parmix's own are out of date, the close is an hour off. Expected to fail: `bug_899_*`, whose control gives the machine the new rules.
+
+**Why no fix is possible.** With stale rules, the program gets the same input whether a government has changed the clocks or not, so it gives the same moment for both. What we weighed:
+
+| option | why not |
+|---|---|
+| Refuse a zone's name once the rules are some months old | Their age says nothing of this zone. Governments have given only days of notice, while most zones go unchanged for decades. Every user of an old release would be refused, and the fresh ones still be wrong. |
+| Always ask for the offset | The organiser would copy it from the refusal, or from a machine with the same rules. It is taken already where it is written, and checked against the zone. |
+| Fetch the rules | `propose` would depend on a third party, and a change of law after the proposal would still move nothing: the manifest has the moment, and the bodies have signed it. |
