@@ -1,6 +1,6 @@
 # One rule for the desk's rows
 
-2027-01-10. In force. It replaces the former values of [one desk, one store](one-desk-one-store.md), and ends bug 1321.
+2027-01-10. In force. It replaces the former values of [one desk, one store](one-desk-one-store.md), and ends bug 1321. [One way to change a row](one-way-to-change-a-row.md) amends it.
 
 **The problem.** A record kept every value that it had had. A list's cell that matched one, in any spelling, was taken for an old list, and a merge called a cell the later if its copy had replaced the other's.
 That cannot tell an old list from a member who moves back, nor a mistaken import from its mend. Testers sent codes astray in eight ways, and in one of them 20 of 20.

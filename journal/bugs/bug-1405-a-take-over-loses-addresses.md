@@ -4,14 +4,12 @@
 
 **Found** when the store was designed, and shown by a tester: a backup took over and imported the newest list, and a code went to a mailbox that a clerk had replaced.
 
-**Cause.** The change was only on the lost disk. The board keeps one token, which does not say whose row a write changed.
+**Cause.** The change was only on the lost disk, and the board's token did not say whose row it had changed. The first fix held every code back until any import was confirmed, so a yes to an old list still sent that code astray.
 
-**Fix.** A copy that takes over without some write mails no code and holds no letter until a person has imported a list, and has confirmed that it has the lost changes. A merge with the lost copy lifts that too. Before, it only gave advice.
+**Fix.** Each token is now [a note that only the desk can read](../notes-of-writes.md). It names the member and a hash of the new address. That member gets no code until the row has that address, or a person gives one. Nobody else is held back. No signed format has changed.
 
-We looked for a way to name the members within the token's 16 bytes. A running sum of their tags would name one or two, and a day's loss may be dozens. Counters for 22 groups would withhold a twentieth of the roll for each lost amendment. Neither was built.
+**Cost.** One more sync of the store for each write that changes an address, and a block of the board for each address, up to 16. Nodes keep 16 bytes of memory for each serial.
 
-**Cost.** One import after each such take-over.
+**Tests.** Two cases `bug_1405_*`, the second case of bug 1560, and the take-overs of `guides/desk_faults/rows.rs`, which now say yes to the backup's old list.
 
-**Tests.** `bug_1405_a_backup_that_takes_over…` holds. `bug_1405_a_take_over_loses_no_confirmed_address` is expected to fail.
-
-**Left.** A yes to a list that lacks a clerk's change still sends that code astray, and an import of a single row lifts the hold for all. The cure is that the board keeps a note of each write, which names its member to the desk alone. That changes signed bytes. A late member's row that is only on the lost disk has no cure.
+**Left.** A late member's row that is only on the lost disk has no cure: `bug_1405_a_take_over_loses_no_late_members_row` is expected to fail. Where no board can describe the lost writes, a yes to an old list still lifts the hold. That is so for writes of 0.6.0, a large merge, and [bug 1409](bug-1409-a-stale-desk-and-a-gone-board.md). After a lost import of more than 16 addresses, any members' list that changes a row is believed, even one that is older than the lost one.

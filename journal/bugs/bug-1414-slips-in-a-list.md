@@ -1,15 +1,13 @@
 # Bug 1414: slips in a list that pass
 
-2027-01-10. In force. Open.
+2027-01-10. In force. Fixed in part.
 
-**Who found it.** A tester of the lists.
+**Found** by a tester of the lists. A constituency that was misspelt by two letters became another. A column `state` is printed as part of the address, and a spreadsheet drops the leading zeros in `credentials.csv`.
 
-**How it shows.** A constituency that is misspelt by two letters becomes another, and a column `state` is printed as part of the address.
+**Cause.** Near names were sought only at a distance of one letter.
 
-One wrong letter is refused. A spreadsheet also drops the leading zeros in `credentials.csv`.
+**Fix.** A name with at most three members may be a slip away for each four letters, up to three. Larger ones keep the distance of one, since "North East" and "South East" are two letters apart.
 
-**Cause.** Near names are sought only at a distance of one letter.
+**Tests.** The case `bug_1414_*`.
 
-**Left to try.** Refuse near names by a distance that grows with their length.
-
-Expected to fail: `bug_1414_*`.
+**Left.** The column `state`, and the zeros. Neither has a test.

@@ -1,6 +1,6 @@
 # Bug 701: on a full disk, each run of `mail` sent the same members their code again
 
-2027-01-09. In force. Fixed in part.
+2027-01-09. In force. Fixed.
 
 **How it showed.** A tester of the clients ran `parmix mail` four times on a full disk. The first member got a mail each time.
 
@@ -8,8 +8,8 @@
 
 **Fix.** Before each mail the outbox reserves room with `fallocate`, which leaves the file's length and format alone. Noting a mail first would lose it at a kill.
 
-**What is left.** A file system that cannot reserve room behaves as before.
+**Where no room can be reserved** (2027-01-10), as on older NFS, a run first writes and syncs a temporary file of that size beside the record. So a run on a full disk sends nothing. We did not probe before every mail, which would double the syncs.
 
-**Test.** The case `bug_701_*` in `tests/cases`.
+**What is left.** If such a disk fills during a run, one mail on each connection goes twice, as after a crash.
 
-**Still open on 2027-01-10.** On a full disk that cannot reserve room, each run of `parmix mail` sends some members their code again. **No test shows it.** None has been written yet.
+**Tests.** Two cases `bug_701_*` in `tests/cases`. The second has the kernel refuse `fallocate`.

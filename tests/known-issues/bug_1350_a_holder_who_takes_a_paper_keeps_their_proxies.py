@@ -15,9 +15,8 @@ with Suspect() as cluster:
     if CONTROL:
         assert cluster.counts("floor", links["1"])
     else:
-        marked = cluster.desk("annual", "paper", "1")
-        assert "HAND OUT" in marked.out
+        promise("HAND OUT" in cluster.show("issuer", "paper", "1", cwd="annual").out, "a holder with an uncast proxy gets no paper")
     cluster.desk("annual", "look-up", "1")
     cluster.desk("annual", "look-up", "4")
     print(cast := cluster.vote("floor", links["1"], "--round", round, "--for", number))
-    promise(cast.code == 0 or "prox" in marked.text.lower(), "the holder was neither moved nor revoked, cannot cast the proxy, and the desk was not told")
+    promise(cast.code == 0, "the holder was neither moved nor revoked, and cannot cast the proxy")

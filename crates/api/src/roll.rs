@@ -10,6 +10,8 @@ use crate::HalfState;
 
 /// The most changes in one answer to `GET /v1/changes`.
 pub const CHANGES_PER_PAGE: usize = 1024;
+/// The most tokens in one answer to `GET /v1/tokens`.
+pub const TOKENS_PER_PAGE: usize = 8192;
 
 /// An answer is about so many of an inquiry's pseudonyms at most.
 const MAX_PSEUDONYMS: usize = 3;

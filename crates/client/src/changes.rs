@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
-use parmix_api::roll::CHANGES_PER_PAGE;
+use parmix_api::roll::{CHANGES_PER_PAGE, TOKENS_PER_PAGE};
 use parmix_protocol::{IssuerId, SignedChange, register::Serial};
 
 use crate::{
@@ -36,9 +37,24 @@ impl RegisterClient {
 
     /// The same, without the first `known`.
     pub async fn changes_after(&self, known: usize) -> Result<Vec<SignedChange>, Error> {
-        let mut changes = Vec::new();
+        self.list(|read| format!("/v1/changes?from={}", known + read), CHANGES_PER_PAGE).await
+    }
+
+    /// The token of each of an issuer's serials, in board order and as surely as [`changes`](Self::changes).
+    pub async fn tokens(&self, issuer: IssuerId) -> Result<Vec<[u8; 16]>, Error> {
+        let path = |read| format!("/v1/tokens?issuer={}&from={read}", issuer.index());
+        self.list(path, TOKENS_PER_PAGE).await
+    }
+
+    /// A list that only grows. `path` names the page that follows so many items.
+    async fn list<T: BorshDeserialize + Clone + PartialEq>(
+        &self,
+        path: impl Fn(usize) -> String,
+        per_page: usize,
+    ) -> Result<Vec<T>, Error> {
+        let mut items = Vec::new();
         loop {
-            let path = format!("/v1/changes?from={}", known + changes.len());
+            let path = path(items.len());
             let mut pages =
                 Pages::new(self.register.server_count(), self.register.file().tolerate.into());
             let judge = |server, bytes: Bytes| {
@@ -46,11 +62,11 @@ impl RegisterClient {
                 pages.hear(server, page).ok_or_else(unconfirmed)
             };
             let page = ask_servers(self.servers(), &self.options, |it| it.get(&path, SMALL), judge);
-            let page: Vec<SignedChange> = page.await.map_err(|failures| failures.of(AGREED))?;
-            let is_last = page.len() < CHANGES_PER_PAGE;
-            changes.extend(page);
+            let page: Vec<T> = page.await.map_err(|failures| failures.of(AGREED))?;
+            let is_last = page.len() < per_page;
+            items.extend(page);
             if is_last {
-                return Ok(changes);
+                return Ok(items);
             }
         }
     }

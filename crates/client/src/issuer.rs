@@ -56,6 +56,11 @@ impl Issuer {
         SigningKey::from_seed(&Zeroizing::new(seed))
     }
 
+    /// Bytes that only this issuer can work out, with which its desk hides a note on the board.
+    pub fn mask(&self, nonce: &[u8]) -> Digest {
+        Digest::tagged("parmix v5 desk's note", &[self.seed.as_slice(), nonce])
+    }
+
     /// Its part of `roll.bin`, made on all cores.
     pub fn roll(&self, members: u32) -> Vec<u8> {
         self.keys(0..members)

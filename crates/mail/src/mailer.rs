@@ -19,7 +19,7 @@ use crate::{
     Error, Fate, Letter, Outbox, Settings, ShouldStop, Template,
     session::{Rebuff, Reply, Server, Session},
     template::header_text,
-    witnesses::Witnesses,
+    witnesses::{Witnesses, by_other_domain},
 };
 
 /// So many other members' addresses are not all bad by chance.
@@ -181,13 +181,33 @@ impl Mailer {
             true => Err(Error::Unavailable(why.clone())),
             false => self.would_take(session, address),
         };
+        // A code may stand in brackets, as in qmail's (#5.7.1), and a word at the end of a sentence.
+        let words = || why.split([' ', '(', '#', ')', '[', ']']).map(|it| it.trim_end_matches('.'));
+        let has_code = |codes: &[&str]| words().any(|word| codes.contains(&word));
+        let is_unknown = has_code(&["5.1.1", "5.1.2"]);
+        let is_not_relayed = !is_unknown
+            && words().any(|it| it.to_lowercase().starts_with("relay") && !it.contains(['@', '.']));
         let mut fallen = 0;
         for witness in &witnesses {
             wait(Duration::ZERO, should_stop)?;
             // A quota that refills may let one address through by chance.
             if is_taken(&witness.address)? && (!is_lasting || is_taken(&witness.address)?) {
+                // A closed relay takes mail for its own domains. Unlike one dead domain, it refuses others too.
+                let mut is_closed = false;
+                if is_not_relayed {
+                    for addresses in by_other_domain(&witnesses, refused) {
+                        let mut takes_any = false;
+                        for address in addresses {
+                            takes_any = takes_any || is_taken(address)?;
+                        }
+                        is_closed = !takes_any;
+                        if is_closed {
+                            break;
+                        }
+                    }
+                }
                 // If addresses that it took before are refused too, this witness may be one that a quota spares.
-                return Ok(if is_lasting && fallen < 2 {
+                return Ok(if is_lasting && fallen < 2 && !is_closed {
                     Answer::AddressRefused(why)
                 } else {
                     Answer::AddressDeferred(why)
@@ -196,20 +216,13 @@ impl Mailer {
             fallen += u32::from(witness.is_proven);
         }
         // No address like it is taken. RFC 3463's codes for an unknown mailbox or domain are the only evidence left.
-        // A code may stand in brackets, as in qmail's (#5.7.1), and a word at the end of a sentence.
-        let words = || why.split([' ', '(', '#', ')', '[', ']']).map(|it| it.trim_end_matches('.'));
-        let has_code = |codes: &[&str]| words().any(|word| codes.contains(&word));
-        let is_unknown = has_code(&["5.1.1", "5.1.2"]);
         // Where most members are at the sender's domain, the few outside it may well all be bad.
         if fallen == 0 && (is_unknown || at_home.len() >= witnesses.len()) {
             let domains = HashSet::<_>::from_iter(
                 witnesses.iter().map(|it| it.address.domain()).chain([refused.domain()]),
             );
             // Every code of class 7 is about policy, and none about a mailbox. Exim's closed relay has no code.
-            let is_policy = words().any(|word| {
-                word.starts_with("5.7.")
-                    || word.to_lowercase().starts_with("relay") && !word.contains(['@', '.'])
-            });
+            let is_policy = is_not_relayed || words().any(|word| word.starts_with("5.7."));
             let is_shut_in = domains.len() >= ENOUGH_DOMAINS || is_policy || has_code(&["5.4.5"]);
             for address in &at_home {
                 if is_taken(address)? {

@@ -31,6 +31,7 @@ pub struct Outbox {
     path: PathBuf,
     file: File,
     sent: Mutex<Sent>,
+    has_room: Mutex<bool>,
 }
 
 #[derive(Default)]
@@ -54,7 +55,7 @@ impl Outbox {
     /// Opens or makes the file, to record single letters. A run that is under way learns of those.
     pub fn beside_any_run(path: &Path) -> Result<Self, Error> {
         let file = open(path).map_err(|source| Error::Outbox { path: path.into(), source })?;
-        Ok(Self { path: path.into(), file, sent: Mutex::default() })
+        Ok(Self { path: path.into(), file, sent: Mutex::default(), has_room: Mutex::default() })
     }
 
     /// Reads the marks that have been added since the last time.
@@ -101,9 +102,25 @@ impl Outbox {
         let failed = |error| self.failed(error);
         let end = self.file.metadata().map_err(failed)?.len();
         match fallocate(&self.file, FallocateFlags::KEEP_SIZE, end, RESERVED_BYTES) {
-            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+            Ok(()) => Ok(()),
+            Err(Errno::OPNOTSUPP) => self.try_room().map_err(failed),
             Err(error) => Err(failed(error.into())),
         }
+    }
+
+    /// For a file system that cannot reserve room. A run on a disk that is full already then sends nothing.
+    fn try_room(&self) -> io::Result<()> {
+        let mut has_room = self.has_room.lock();
+        if !*has_room {
+            let path = path::absolute(&self.path)?;
+            let mut probe = tempfile::tempfile_in(path.parent().unwrap_or(&path))?;
+            // Zeros may be stored as a hole.
+            let mut bytes = vec![0; RESERVED_BYTES as usize];
+            blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+            probe.write_all(&bytes).and_then(|()| probe.sync_data())?;
+            *has_room = true;
+        }
+        Ok(())
     }
 
     pub(crate) fn note(&self, letter: &Letter) -> Result<(), Error> {

@@ -3,7 +3,7 @@
 //! Servers put off most refusals until they hear a recipient, also those for a quota or for relaying, and word them as
 //! they like. So after a refusal other addresses are offered, and no mail is sent to them.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use lettre::Address;
 
@@ -73,6 +73,16 @@ impl Witnesses {
         let all = self.domains.iter().flat_map(|domain| &domain.latest).chain(&self.untried);
         all.filter(|it| is_related(it, sender) && !same_domain(it, refused)).cloned().collect()
     }
+}
+
+/// The addresses at each domain but that of the `refused` one.
+pub fn by_other_domain<'a>(witnesses: &'a [Witness], refused: &Address) -> Vec<Vec<&'a Address>> {
+    let mut domains = BTreeMap::<_, Vec<_>>::new();
+    for Witness { address, .. } in witnesses.iter().filter(|it| !same_domain(&it.address, refused))
+    {
+        domains.entry(address.domain().to_ascii_lowercase()).or_default().push(address);
+    }
+    domains.into_values().collect()
 }
 
 fn same_domain(one: &Address, other: &Address) -> bool {

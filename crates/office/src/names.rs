@@ -58,10 +58,15 @@ pub fn skeleton(name: &str) -> String {
 
 /// Whether one slip of a finger turns a [`skeleton`] into the other. Numbered names differ so on purpose.
 pub fn are_a_slip_apart(one: &str, other: &str) -> bool {
+    are_slips_apart(one, other, 1)
+}
+
+/// The same for up to `most` slips.
+pub fn are_slips_apart(one: &str, other: &str, most: usize) -> bool {
     one.len().max(other.len()) >= SHORTEST_WITH_SLIP
-        && one.len().abs_diff(other.len()) <= 4
+        && one.len().abs_diff(other.len()) <= 4 * most
         && one.matches(char::is_numeric).eq(other.matches(char::is_numeric))
-        && strsim::osa_distance(one, other) == 1
+        && (1..=most).contains(&strsim::osa_distance(one, other))
 }
 
 fn composed(text: String) -> String {

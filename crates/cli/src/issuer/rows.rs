@@ -10,7 +10,7 @@ use parmix_office::{
         amend::Amendment,
         copies::{self, Merged},
         desk::{Counter, Named, Visit},
-        import::{Difference, Import, Listing, MOST_LISTED, PassedOver, Settled},
+        import::{Difference, Import, LOST_WRITES, Listing, MOST_LISTED, PassedOver, Settled},
         post,
     },
     log::Authors,
@@ -101,6 +101,20 @@ fn passed_over(PassedOver { id, why }: &PassedOver) -> String {
     format!("{id}: {why}")
 }
 
+/// What to add, on lines of its own, while this copy lacks writes.
+fn losses(counter: &Counter) -> Result<String> {
+    let (lost, mut words) = (counter.lost_addresses()?, "\n".to_owned());
+    let heading = "LOST ADDRESSES. No code goes to these members until an import brings that address, or `parmix issuer amend` gives one";
+    let line = |(id, channel): &(Option<String>, _)| {
+        format!("{}: {channel}", id.as_deref().unwrap_or("a late member with no row here"))
+    };
+    section(&mut words, heading, lost.len(), lost.iter().map(line));
+    if counter.store()?.has_lost_writes()? {
+        let _ = writeln!(words, "No code is sent to anybody, since {LOST_WRITES}.");
+    }
+    Ok(words.trim_end().into())
+}
+
 pub async fn import(ImportArgs { list, store }: ImportArgs) -> Result<ExitCode> {
     let counter = store.counter()?;
     counter.catch_up().await?;
@@ -146,6 +160,7 @@ pub async fn import(ImportArgs { list, store }: ImportArgs) -> Result<ExitCode> 
         words += "No row has changed.";
     }
     import.apply(&counter).await?;
+    words += &losses(&counter)?;
     store.output.done(&import, words)
 }
 
@@ -212,7 +227,7 @@ pub async fn take_over(store: StoreArgs) -> Result<ExitCode> {
     match counter.require_in_charge().await {
         Err(error) if Refusal::of(&error) == Some(&Refusal::StaleCopy) => eprintln!(
             "Another copy of this desk has made changes that this one lacks. Its changes to the roll stand. But its changed \
-             addresses are lost, so a code could go to an old one, and so are its late members' rows.\n\
+             addresses are lost, and so are its late members' rows. Those members get no code until you give them again.\n\
              If you have that copy, run `parmix issuer merge` with its folder instead."
         ),
         Err(error) => return Err(error),
@@ -223,6 +238,6 @@ pub async fn take_over(store: StoreArgs) -> Result<ExitCode> {
     ensure!(confirm("Put this copy in charge?")?, "nothing was changed");
     counter.take_over().await?;
     post::follow_all(&here()).await?;
-    let words = "This copy is in charge. If it lacked changes, it sends no code until you `parmix issuer import` a list that has them.";
-    store.output.done(json!({"state": "in-charge"}), words)
+    let words = format!("This copy is in charge.{}", losses(&counter)?);
+    store.output.done(json!({"state": "in-charge", "lost": counter.lost_addresses()?}), words)
 }

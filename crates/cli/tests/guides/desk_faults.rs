@@ -47,6 +47,8 @@ struct Game {
     random: ChaCha8Rng,
     issuers: Vec<Issuer>,
     step: usize,
+    /// While the board stands still, no merge can end.
+    is_stalled: bool,
     /// How a letter must give the close, once that has been moved.
     closes: Option<String>,
     counts: BTreeMap<&'static str, usize>,
@@ -95,7 +97,15 @@ impl Game {
         };
         let issuers = [first, second].into_iter().take(issuers).map(issuer).collect();
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { federation, random, issuers, step: 0, closes: None, counts: BTreeMap::new() }
+        Self {
+            federation,
+            random,
+            issuers,
+            step: 0,
+            is_stalled: false,
+            closes: None,
+            counts: BTreeMap::new(),
+        }
     }
 
     fn play(mut self) {
@@ -206,7 +216,7 @@ impl Game {
             self.judge(issuer, &merge, &desk.read(&format!("{name}/letters-00001.html")));
         }
         let copies = &mut self.issuers[issuer].copies;
-        if is_stale && self.random.random_bool(0.5) {
+        if is_stale && self.random.random_bool(0.5) && !self.is_stalled {
             for other in copies.iter().filter(|other| other.dir != desk.dir) {
                 desk.expect(
                     0,

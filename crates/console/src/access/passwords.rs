@@ -22,12 +22,15 @@ use crate::problem::Problem;
 const MIN_CHARS: usize = 12;
 const ATTEMPTS_AT_ONCE: NonZeroU32 = NonZeroU32::new(10).expect("it is not zero");
 const ATTEMPTS_PER_HOUR: NonZeroU32 = NonZeroU32::new(60).expect("it is not zero");
+/// All addresses together get so many times the attempts of one, so that one alone keeps nobody out.
+const ADDRESSES: NonZeroU32 = NonZeroU32::new(10).expect("it is not zero");
 /// Each hash takes 19 MiB and a core.
 const MAX_HASHING: usize = 2;
 
 pub struct Passwords {
     /// By name, whether or not anybody has it, so that a refusal does not show who works here.
     attempts: DefaultKeyedRateLimiter<Fingerprint>,
+    attempts_by_address: DefaultKeyedRateLimiter<(Fingerprint, Origin)>,
     hashing: Arc<Semaphore>,
     /// Each address has one place in the line for a hash, so a stranger who tries many names delays others by one.
     places: Mutex<HashMap<Origin, Weak<Mutex<()>>>>,
@@ -38,8 +41,11 @@ pub struct Passwords {
 impl Passwords {
     pub fn new() -> anyhow::Result<Self> {
         let quota = Quota::per_hour(ATTEMPTS_PER_HOUR).allow_burst(ATTEMPTS_AT_ONCE);
+        let of_all = Quota::per_hour(ATTEMPTS_PER_HOUR.saturating_mul(ADDRESSES))
+            .allow_burst(ATTEMPTS_AT_ONCE.saturating_mul(ADDRESSES));
         Ok(Self {
-            attempts: RateLimiter::keyed(quota),
+            attempts: RateLimiter::keyed(of_all),
+            attempts_by_address: RateLimiter::keyed(quota),
             hashing: Semaphore::new(MAX_HASHING).into(),
             places: Mutex::default(),
             decoy_hash: hash(&new_token()?)?,
@@ -64,7 +70,11 @@ impl Passwords {
         account: Option<Account>,
     ) -> Result<Account, Problem> {
         self.attempts.retain_recent();
-        if self.attempts.check_key(&Fingerprint::of(&folded(name))).is_err() {
+        self.attempts_by_address.retain_recent();
+        let key = || Fingerprint::of(&folded(name));
+        if self.attempts_by_address.check_key(&(key(), origin)).is_err()
+            || self.attempts.check_key(&key()).is_err()
+        {
             return Err(Problem::new(
                 StatusCode::TOO_MANY_REQUESTS,
                 "Too many attempts for this name. Wait a minute, and try again.",
@@ -125,4 +135,23 @@ async fn a_stranger_who_tries_many_names_does_not_keep_another_address_waiting()
     let attempts = FuturesUnordered::from_iter((0..=FLOOD).map(attempt));
     let before = attempts.take_while(|&number| std::future::ready(number != FLOOD)).count().await;
     assert!(before < usize::from(FLOOD / 2), "{before} of the stranger's attempts came first");
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_stranger_who_tries_one_name_does_not_keep_its_owner_out() {
+    use super::people::{Person, Role};
+
+    let (passwords, right) = (Passwords::new().unwrap(), "a few words will do");
+    let person = Person { name: "Ada".into(), role: Role::Clerk };
+    let account = Account { person, password_hash: hash(right).unwrap() };
+    let attempt = |host: u8, password: &str| {
+        let origin = Origin::of([10, 0, 0, host].into());
+        passwords.check(origin, "Ada", password.into(), Some(account.clone()))
+    };
+    for _ in 0..200 {
+        assert!(attempt(1, "a guess").await.is_err());
+    }
+    assert!(attempt(1, right).await.is_err());
+    assert!(attempt(2, right).await.is_ok());
 }

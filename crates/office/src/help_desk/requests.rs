@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::Digest;
-use parmix_desk::{Done, Turnout};
+use parmix_desk::{Ask, Done, Request, Turnout};
 use parmix_system::unix_ms;
 use serde::{Deserialize, Serialize};
 
@@ -199,14 +199,14 @@ fn take(folder: &Folder, store: &Store, wanted: Digest) -> Result<(std::fs::File
 /// Carries out someone else's request. After an uncertain outcome or an error it still waits, to be confirmed again.
 /// A new code is not returned: [`resend`](super::resend) sends it.
 pub fn confirm(folder: &Folder, by: &str, ticket: Digest) -> Result<Outcome> {
-    let (plan, _, store) = open(folder)?;
+    let (plan, map, store) = open(folder)?;
     let ((_turn, ticket), name) = (take(folder, &store, ticket)?, ticket.to_string());
     ensure!(!names::same(by, &ticket.by), Refusal::SamePerson);
-    let is_filed = ticket.is_sent && matches!(ticket.change, Change::Address { .. });
-    if !is_filed && ticket.is_of_last_holder(&store)? {
+    if ticket.is_of_last_holder(&store)? && !ticket.may_hold(&map, &store)? {
         log::append(folder, &[ticket.entry(folder, Some(by), Step::Refused)?])?;
         store.write(|tables| tables.end_ticket(&name))?;
-        let why = "this id has another name than when this was asked for, so it may be someone else's now".into();
+        let why = "this id has another name than when this was asked for, or another copy of the desk has \
+                   added it again, so it may be someone else's now".into();
         return Ok(Outcome::Refused { why });
     }
     let (visit, authors) = (visit(ticket.change.id()), ticket.authors(Some(by)));
@@ -243,6 +243,12 @@ pub fn confirm(folder: &Folder, by: &str, ticket: Digest) -> Result<Outcome> {
         carried.answered.finish(&counter)?;
         Ok(in_effect(&counter, carried.outcomes.pop().context("a request had no outcome")?).await)
     })?;
+    if let Outcome::Refused { why } = &outcome {
+        ensure!(
+            !ticket.is_unfinished(&store)?,
+            "this was sent before, and may yet take effect. It cannot be finished now: {why}"
+        );
+    }
     if outcome != Outcome::Uncertain {
         store.write(|tables| tables.end_ticket(&name))?;
     }
@@ -277,7 +283,30 @@ pub fn decline(folder: &Folder, by: &str, ticket: Digest) -> Result<()> {
 }
 
 impl Ticket {
-    /// Whether the member whom it is about has left, and their id has passed on.
+    /// Whether an earlier try has taken effect, or still can. It is then too late to refuse it.
+    fn may_hold(&self, map: &Map, store: &Store) -> Result<bool> {
+        let ask = match self.change {
+            Change::Revoke { .. } => Ask::Revoke,
+            Change::Reissue { .. } => Ask::Reissue,
+            Change::Add { .. } | Change::Address { .. } => return Ok(self.is_sent),
+        };
+        // In this order, since a request stays unfinished until the store's copy of the changes has it.
+        let is_unfinished = self.is_unfinished(store)?;
+        let (id, name) = (names::normalised(self.change.id()).into(), self.ticket.to_string());
+        let request = map.0.request_id(&Request { id, name, ask });
+        let changes = store.read(|tables| tables.changes())?;
+        let mut stamps = changes.iter().filter_map(|change| change.body.stamp);
+        Ok(is_unfinished || stamps.any(|stamp| stamp.request == request))
+    }
+
+    /// Whether `parmix issuer resume` would carry it out.
+    fn is_unfinished(&self, store: &Store) -> Result<bool> {
+        let id = names::normalised(self.change.id());
+        let unfinished = store.read(|tables| tables.unfinished(id.as_bytes()))?;
+        Ok(unfinished.is_some_and(|it| it.request().name == self.ticket.to_string()))
+    }
+
+    /// Whether the member whom it is about has left, and their id may have passed on.
     fn is_of_last_holder(&self, store: &Store) -> Result<bool> {
         let id = names::normalised(self.change.id());
         let Some(filed) = store.read(|tables| tables.filed(id.as_bytes()))? else {
@@ -288,7 +317,9 @@ impl Ticket {
             before.is_some_and(|name| name != filed.record.cell(column))
         };
         let is_addition = matches!(self.change, Change::Add { .. });
-        Ok(!is_addition && filed.record.has_passed && store.columns().names.iter().any(is_other))
+        let is_renamed = filed.record.has_passed && store.columns().names.iter().any(is_other);
+        let is_added_again = matches!(filed.record.doubt, Some(record::Doubt::AddedElsewhere(_)));
+        Ok(!is_addition && (is_renamed || is_added_again))
     }
 
     fn authors(&self, second: Option<&str>) -> Authors {

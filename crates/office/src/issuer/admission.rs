@@ -180,8 +180,10 @@ pub(super) async fn admit(
     if items.len() > 1 {
         refuse_returns_by_old_list(counter, items);
     }
+    let mut mended = Vec::new();
     for (row, item) in items.iter_mut().enumerate() {
         if item.outcome.is_some() && !item.is_held_back {
+            let before = item.filed.as_ref().map(|filed| filed.record.clone());
             compare_with_own_row(
                 counter,
                 (fitted, is_ticket, edit),
@@ -189,7 +191,11 @@ pub(super) async fn admit(
                 item,
             )
             .await?;
+            mended.extend(before.filter(|_| item.filed.is_some()).map(|before| (before, item)));
         }
+    }
+    if !destination.other_person {
+        refuse_mended_twins(counter, fitted, mended)?;
     }
     for item in items.iter_mut().filter(|item| item.outcome.is_none()) {
         refuse_marked_id(counter, fitted, item).await?;
@@ -201,19 +207,44 @@ pub(super) async fn admit(
     Ok(())
 }
 
+/// A slip in a late member's row may have hidden that they had a vote already. Each item comes with its record from before.
+fn refuse_mended_twins(
+    counter: &Counter,
+    fitted: &Fitted,
+    mended: Vec<(Record, &mut Item)>,
+) -> Result<()> {
+    if mended.is_empty() {
+        return Ok(());
+    }
+    let changes = Vec::from_iter(mended.iter().map(|(before, item)| {
+        (Some(before), item.filed.as_ref().map_or(before, |filed| &filed.record))
+    }));
+    let codes = Codes::on_file(counter)?;
+    let twins = lookalikes::new_twins((counter, &codes), &fitted.columns, &changes)?;
+    for ((_, item), twin) in mended.into_iter().zip(twins) {
+        if let Some(other) = twin {
+            let why = lookalikes::why_not_taken(&other);
+            item.refuse(Refusal::Withheld(format!("with this row {why}")));
+        }
+    }
+    Ok(())
+}
+
 /// A mark for paper follows an id into a rerun. The board takes a newcomer for the id's last holder, so they could vote
 /// neither with their code nor on paper.
 async fn refuse_marked_id(counter: &Counter, fitted: &Fitted, item: &mut Item) -> Result<()> {
     let Some(before) = &item.filed else { return Ok(()) };
-    let mut after = before.clone();
-    if after.admit(&fitted.columns, &item.given, Edit(0))
-        && !lookalikes::are_one_person(&fitted.columns, &before.record, &after.record)
+    let (mut after, former) = (before.clone(), before.record.former_holder());
+    let has_passed = after.admit(&fitted.columns, &item.given, Edit(0)) || former.is_some();
+    let holder = former.as_ref().unwrap_or(&before.record);
+    if has_passed
+        && !lookalikes::are_one_person(&fitted.columns, holder, &after.record)
         && has_paper(counter, &item.request.id).await?
     {
         item.refuse(Refusal::Withheld(format!(
-            "the last holder of this id, {:?}, was given a paper ballot. If this is that person, give their name as it \
-             is on file. Someone else needs another id, since the mark would pass to them",
-            printable(&before.record.name(&fitted.columns))
+            "the last holder of this id, {:?}, was given a paper ballot. If this is that person, give that name, also \
+             on file. Someone else needs another id, since the mark would pass to them",
+            printable(&holder.name(&fitted.columns))
         )));
     }
     Ok(())

@@ -3,12 +3,15 @@
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{
+    codes::Codes,
     desk::Counter,
     import::UNCONFIRMED,
     list::Chunks,
+    lookalikes,
+    note::Channel,
     post,
     record::{self, Edit, Given},
-    store::Store,
+    store::{Store, note_of},
 };
 use crate::{
     Refusal,
@@ -63,23 +66,43 @@ impl Amendment<'_> {
                     self.id
                 );
             }
+            let before = filed.record.clone();
             filed.record.amend(store.columns(), &given, edit);
+            if !counter.map.has(&id) {
+                let (codes, change) = (Codes::on_file(counter)?, [(Some(&before), &filed.record)]);
+                let twins = lookalikes::new_twins((counter, &codes), store.columns(), &change)?;
+                if let Some(other) = twins.iter().flatten().find(|_| codes.has_vote(&id)) {
+                    bail!(
+                        "nothing was changed, since with that row {}",
+                        lookalikes::why_not_taken(other)
+                    );
+                }
+            }
         }
 
         let subject = Subject::with_cells(self.id, self.cells.iter().copied());
         let begun =
             Entry::new(counter.desk().key(), &self.authors, Act::Address, Step::Begun, &subject)?;
         log::append(folder, std::slice::from_ref(&begun))?;
-        store.write(|tables| {
+        // An address that is given counts though it is the one on file, which a lost write may have replaced.
+        let is_given = |channel: &Channel| {
+            let columns = channel.columns(store.columns());
+            !is_filed && given.iter().any(|(column, _)| columns.contains(column))
+        };
+        let channels = Channel::BOTH.into_iter().filter(is_given);
+        let notes = Vec::from_iter(channels.map(|it| note_of(store.columns(), &filed.record, it)));
+        let objection = store.write(|tables| {
             self.ticket.iter().try_for_each(|(name, _)| tables.send_ticket(name))?;
-            tables.begin_write()?;
+            tables.begin_write(counter.desk().issuer(), &notes)?;
+            tables.settle_losses(&notes)?;
             tables.hold(edit)?;
-            tables.put(&filed)
+            tables.put(&filed)?;
+            tables.objection(&filed.record)
         })?;
         counter.require_in_charge().await.context(UNCONFIRMED)?;
         log::append_outcomes(folder, &[begun.then(Step::Done)]);
         drop(turn);
-        if let Some(why) = filed.record.objection() {
+        if let Some(why) = objection {
             folder.say(format!("Warning: {:?} is still sent no code, since {why}.", self.id));
         }
         post::follow(folder, [self.id]).await

@@ -18,8 +18,9 @@ use super::{
     admission::{self, Item},
     desk::{Counter, Setback, each},
     list::{List, NUMBER_COLUMN},
+    note::Note,
     out::{self, Out},
-    paper::Pad,
+    paper::{self, Pad},
     post,
     record::Edit,
     store::{self, Fitted, Pending},
@@ -260,7 +261,8 @@ async fn mark(
     let (mut items, _) = inquire(counter, requests).await;
     admission::withhold(counter, &mut items)?;
     let begun = log_beginnings(counter, order, &items)?;
-    let ends = send(counter, &mut items, begun).await;
+    let mut ends = send(counter, &mut items, begun).await;
+    paper::refuse_others_marks(counter, &mut items, &mut ends)?;
     log::append_outcomes(&counter.plan.folder, &ends);
     Ok(outcomes_of(items))
 }
@@ -317,15 +319,20 @@ async fn write_requests(
     if !items.iter().any(is_written) {
         return Ok(());
     }
+    let mended = items.iter().flat_map(|item| &item.filed).map(|it| it.encoded(&fitted.columns));
+    let mended = mended.collect::<Result<Vec<_>>>()?;
     store.write(|tables| {
         if order.is_ticket {
             tables.send_ticket(&order.name)?;
         }
-        tables.begin_write()?;
+        tables.begin_write(
+            desk.issuer(),
+            &tables.notes_of(&fitted.columns, &mended, Note::Unknown)?,
+        )?;
         tables.hold(edit)?;
         tables.set_headings(&fitted.headings)?;
+        tables.put_all(&mended)?;
         for (row, item) in items.iter_mut().enumerate() {
-            item.filed.iter().try_for_each(|filed| tables.put(filed))?;
             item.replaces.iter().try_for_each(|_| tables.drop_unfinished(&item.request.id))?;
             let given = (std::mem::take(&mut item.given), &fitted.columns);
             let pending =

@@ -10,12 +10,13 @@ use serde::Serialize;
 use super::{
     admission::in_one_line,
     codes::Codes,
-    comparison::{self, Compared},
+    comparison::{self, Compared, Packed},
     desk::Counter,
     import::{Difference, PassedOver},
     list::Chunks,
     lookalikes,
     map::Map,
+    note::Note,
     post,
     record::{Doubt, Edit, Knowledge, Record},
     store::{Encoded, Filed, Fitted, Store},
@@ -81,7 +82,7 @@ fn take_store(counter: &Counter, theirs: &Store, other: &Folder) -> Result<Merge
         merged.requests_left =
             tables.pending()?.len() + tables.tickets::<serde_json::Value>()?.len();
         Ok((
-            (tables.tokens()?, tables.lost_write()?),
+            (tables.tokens()?, tables.losses()?),
             tables.signed()?,
             tables.edits()?,
             tables.origin()?,
@@ -93,30 +94,36 @@ fn take_store(counter: &Counter, theirs: &Store, other: &Folder) -> Result<Merge
     })?;
     let mut taken = None;
     if theirs.row_count() > 0 {
-        let compared = comparison::compare(counter, &|visit| theirs.scan(visit))?;
-        let headings = compared.fitted.headings.clone();
-        taken =
-            Some((headings, merged.take_rows((counter, theirs), compared, (&knowledge, edit))?));
+        let Compared { fitted, rows, .. } =
+            comparison::compare(counter, &|visit| theirs.scan(visit))?;
+        let records = merged.take_rows((counter, theirs), (&fitted, rows), (&knowledge, edit))?;
+        taken = Some((fitted, records));
     }
     take_files(&counter.plan.folder, other)?;
     let warnings = store.write(|tables| {
         let known = HashSet::<_>::from_iter(tables.tokens()?);
         let missed = Vec::from_iter(tokens.iter().filter(|token| !known.contains(*token)));
         // What one copy has lost stays lost, unless the other has it.
-        let lost_here = tables.lost_write()?;
-        let is_found = |lost: &[u8; 16]| tokens.contains(lost) && lost_there.is_none();
-        let is_kept = |lost: &[u8; 16]| known.contains(lost) && lost_here.is_none();
-        tables.set_lost_write(
-            lost_here.filter(|it| !is_found(it)).or(lost_there.filter(|it| !is_kept(it))),
-        )?;
+        let lost_here = tables.losses()?;
+        let mut held_there = HashSet::<_>::from_iter(&tokens);
+        lost_there.iter().for_each(|loss| _ = held_there.remove(&loss.token));
+        let lost_here = lost_here.into_iter().filter(|loss| !held_there.contains(&loss.token));
+        let only_there = lost_there.iter().filter(|loss| !known.contains(&loss.token)).cloned();
+        let losses = Vec::from_iter(lost_here.chain(only_there));
         missed.iter().try_for_each(|token| tables.adopt_token(token))?;
         knowledge.theirs.iter().chain([&edit]).try_for_each(|edit| tables.hold(*edit))?;
         tables.note_signed(&signed)?;
-        tables.begin_write()?;
-        if let Some((headings, records)) = &taken {
-            tables.set_headings(headings)?;
+        // The other copy may have taken some of these rows without the board's hearing of it.
+        let notes = match &taken {
+            Some((fitted, records)) => tables.notes_of(&fitted.columns, records, Note::Unknown)?,
+            None => Vec::new(),
+        };
+        tables.begin_write(counter.desk().issuer(), &notes)?;
+        if let Some((fitted, records)) = &taken {
+            tables.set_headings(&fitted.headings)?;
             tables.put_all(records)?;
         }
+        tables.set_losses(losses)?;
         if missed.is_empty() { Ok(Vec::new()) } else { tables.drop_all_unfinished() }
     })?;
     warnings.into_iter().for_each(|warning| counter.plan.folder.say(warning));
@@ -142,7 +149,7 @@ impl Merged {
     fn take_rows(
         &mut self,
         (counter, theirs): (&Counter, &Store),
-        Compared { fitted, rows, .. }: Compared,
+        (fitted, rows): (&Fitted, HashMap<Box<[u8]>, Packed>),
         how: (&Knowledge, Edit),
     ) -> Result<Vec<Encoded>> {
         let (mut others, mut order) = (HashMap::new(), Vec::new());
@@ -163,7 +170,7 @@ impl Merged {
             (Vec::new(), HashSet::<_>::from_iter(order.iter().map(Vec::as_slice)));
         let mut take = |id: &[u8], own: Option<Filed>| {
             let Some(other) = others.remove(id) else { return Ok(()) };
-            let merged = self.take(counter, &fitted, (own, other.record()?), how)?;
+            let merged = self.take(counter, fitted, (own, other.record()?), how)?;
             records.extend(merged.map(|filed| filed.encoded(&fitted.columns)).transpose()?);
             Ok(())
         };

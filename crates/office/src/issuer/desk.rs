@@ -18,7 +18,7 @@ use parmix_system::unix_ms;
 use tokio::time::{Instant, sleep};
 
 pub use super::desk_list::Effect;
-use super::{desk_list, list::List, map::Map, store::Store, which::Which};
+use super::{desk_list, list::List, map::Map, paper, store::Store, which::Which};
 use crate::{
     Folder, Refusal,
     board::{Board, Said},
@@ -324,6 +324,12 @@ impl Counter {
                     Heard::Slot(in_round(round()?.look_up_mark(slot).await.map_err(unknown)?))
                 }
                 Step::Send(change) => {
+                    if is_for_paper {
+                        let uncast = paper::uncast_proxies(round()?, change.body.member).await;
+                        if let Some(refusal) = uncast.map_err(unknown)? {
+                            return Err(Setback::Refused(refusal));
+                        }
+                    }
                     let outcome = match change.stage() {
                         Some(_) => self.register.change(&change).await,
                         None => round()?.change(&change).await,

@@ -8,16 +8,17 @@ use serde::Serialize;
 
 use super::{
     address,
-    admission::in_one_line,
     codes::Codes,
     comparison::{Compared, compare},
     desk::Counter,
     list::{Chunks, List},
-    lookalikes::{self, Source},
+    lookalikes,
     map::Map,
-    members, post,
-    record::{Doubt, Edit, Given, Record},
-    store::{self, Encoded, Filed, Fitted, Store, Tables},
+    members,
+    note::{self, Channel, Hash, Note, Token},
+    post,
+    record::{Columns, Doubt, Edit, Given, Record},
+    store::{self, Encoded, Filed, Fitted, Loss, Store, Tables, note_of},
 };
 use crate::{
     Refusal,
@@ -49,7 +50,8 @@ pub struct Import {
     pub without_vote: Listing<String>,
     /// Members of the roll whom the list lacks. They keep their votes and their rows.
     pub missing: Listing<String>,
-    /// Whether this copy has taken over without some changes, and sends no code until a person vouches for its rows.
+    /// Whether it stands in for writes that this copy has taken over without, and that named no member. No code is sent until
+    /// a person has vouched for such a list.
     pub follows_loss: bool,
     #[serde(skip)]
     work: Work,
@@ -88,6 +90,12 @@ struct Work {
     version: u64,
     /// None unless the list is the members' list itself.
     digest: Option<Digest>,
+    /// The same of any list, for the board.
+    file: Hash,
+    /// The tokens of the lost writes that it stands in for.
+    made_up: Vec<Token>,
+    /// The addresses that it changes by rows that a person has picked out, while some are lost.
+    picked: Option<Vec<Note>>,
 }
 
 #[derive(Serialize)]
@@ -129,10 +137,12 @@ impl Import {
         let Counter { plan, map, .. } = counter;
         let (store, mut import) = (counter.store()?, Self::default());
         import.work.version = store.version()?;
-        import.follows_loss = store.has_lost_writes()?;
+        let losses = store.read(|tables| tables.losses())?;
         let list = list.filter(|path| !members::is_their_list(plan, map.id(), path));
         let compared = match list {
             Some(path) => {
+                import.work.file = note::hash(&plan.folder.read(path)?);
+                import.work.picked = (!losses.is_empty()).then(Vec::new);
                 let source = members::source(&plan.folder, path, None);
                 let list = List::read(&plan.folder, source, &plan.id_column, Some(map))?;
                 address::require_as_shown(plan, list.table())?;
@@ -141,6 +151,7 @@ impl Import {
             }
             None => {
                 import.work.digest = store::list_digest(plan, map)?;
+                import.work.file = note::hash(&import.work.digest.unwrap_or_default().0);
                 compare(counter, &|visit| {
                     members::scan(plan, map.id(), |chunk| {
                         address::require_as_shown(plan, chunk.table())?;
@@ -178,7 +189,8 @@ impl Import {
                 }
                 _ => !map.has(id),
             };
-            if has_vote && is_new && is_late && !after.record.is_unconfirmed() {
+            let is_news = is_new || before.record.cells != after.record.cells;
+            if has_vote && is_news && is_late && !after.record.is_unconfirmed() {
                 late.push((before, after, given));
             } else if has_vote {
                 import.note(&fitted, (&before, &after), &given, edit)?;
@@ -204,7 +216,26 @@ impl Import {
             take(&mut import, &id, store.bare(typed.map_or("", |(_, cell)| cell)), given)?;
         }
         import.file_late_members((counter, &fitted, &codes), late, edit)?;
+        import.make_up_for(&losses, list.is_none());
         Ok(import)
+    }
+
+    /// Finds the losses that name no member, and that this list may stand in for. A few rows stand in only for the very
+    /// same file, and no list for a later one that is lost.
+    fn make_up_for(&mut self, losses: &[Loss], is_whole: bool) {
+        let own = Note::List(self.work.file);
+        let own_place = losses.iter().rposition(|loss| loss.note == own);
+        let has_news = !self.work.edits.is_empty();
+        for (place, loss) in losses.iter().enumerate() {
+            let is_made_up = match loss.note {
+                Note::List(_) if is_whole => own_place.map_or(has_news, |own| place <= own),
+                Note::List(_) => loss.note == own,
+                Note::Unknown => is_whole,
+                Note::Nothing | Note::Address { .. } => false,
+            };
+            self.work.made_up.extend(is_made_up.then_some(loss.token));
+        }
+        self.follows_loss = !self.work.made_up.is_empty();
     }
 
     fn note_headings(&mut self, store: &Store, compared: &Compared) {
@@ -239,6 +270,10 @@ impl Import {
             (0..after.cells.len()).filter(|&at| !is_new && before.cell(at) != after.cell(at))
         {
             self.changed.add(|| Difference::of(fitted, before, column, after.cell(column)));
+        }
+        if let Some(picked) = &mut self.work.picked {
+            let changed = Channel::BOTH.into_iter().filter(|it| it.differs(columns, before, after));
+            picked.extend(changed.map(|channel| note_of(columns, after, channel)));
         }
         for (column, cell) in &conflicts {
             self.conflicts.add(|| Difference::of(fitted, after, *column, cell));
@@ -277,34 +312,24 @@ impl Import {
         Ok(())
     }
 
-    /// Another copy has added them, perhaps as a second id of someone whom this desk knows.
+    /// Their rows may show that they were added as a second id of someone whom this desk knows.
     fn file_late_members(
         &mut self,
         (counter, fitted, codes): (&Counter, &Fitted, &Codes<'_>),
         late: Vec<(Filed, Filed, Given)>,
         edit: Edit,
     ) -> Result<()> {
-        let records = Vec::from_iter(late.iter().map(|(_, after, _)| after.record.clone()));
-        let found = lookalikes::compare(counter.store()?, &fitted.columns, &records)?;
-        for ((before, after, given), likeness) in late.into_iter().zip(found) {
-            let mut twin = None;
-            for other in likeness
-                .others
-                .iter()
-                .filter(|it| it.source != Source::OnFile || codes.has_vote(&it.id))
-            {
-                twin = twin.or((!lookalikes::are_listed_apart(counter, &after.record, other)?)
-                    .then_some(other));
-            }
+        let changes = Vec::from_iter(late.iter().map(|(before, after, _)| {
+            let is_compared = before.position.is_some() && !before.record.is_unconfirmed();
+            (is_compared.then_some(&before.record), &after.record)
+        }));
+        let twins = lookalikes::new_twins((counter, codes), &fitted.columns, &changes)?;
+        for ((before, after, given), twin) in late.iter().zip(twins) {
             match twin {
-                None => self.note(fitted, (&before, &after), &given, edit)?,
+                None => self.note(fitted, (before, after), given, edit)?,
                 Some(other) => self.passed_over.add(|| PassedOver {
                     id: after.record.cell(fitted.columns.id).to_owned(),
-                    why: format!(
-                        "it may be the same person as {}. Revoke this id, and only if they are two people, add it again \
-                         with --other-person",
-                        in_one_line(&other.record)
-                    ),
+                    why: lookalikes::why_not_taken(&other),
                 }),
             }
         }
@@ -320,7 +345,7 @@ impl Import {
         let (store, turn) = (counter.store()?, counter.take_turn(false)?);
         counter.catch_up().await?;
         store.write(|tables| match self.overtaken_id(tables)? {
-            None => self.write(tables),
+            None => self.write(counter, tables),
             Some(id) => bail!(
                 "nothing was imported, since the desk has changed {id:?} meanwhile. Do this again"
             ),
@@ -340,14 +365,15 @@ impl Import {
         Ok(self.work.records.iter().map(|record| &*record.id).find(|id| changed.contains(*id)))
     }
 
-    fn write(&self, tables: &Tables<'_>) -> Result<()> {
-        let Work { records, edits, headings, digest, .. } = &self.work;
+    fn write(&self, counter: &Counter, tables: &Tables<'_>) -> Result<()> {
+        let Work { records, edits, headings, digest, file, made_up, picked, .. } = &self.work;
         if self.has_changes() {
-            tables.begin_write()?;
+            let columns = Columns::of(&counter.plan, headings, counter.store()?.columns().id);
+            let notes = tables.notes_of(&columns, records, Note::List(*file))?;
+            tables.begin_write(counter.desk().issuer(), &notes)?;
         }
-        if self.follows_loss {
-            tables.set_lost_write(None)?;
-        }
+        tables.end_losses(|loss| made_up.contains(&loss.token))?;
+        picked.iter().try_for_each(|notes| tables.settle_losses(notes))?;
         if !self.headings.is_empty() {
             ensure!(
                 tables.has_same_headings()?,
@@ -367,6 +393,9 @@ fn is_noticeable(before: &Record, after: &Record) -> bool {
     (0..width).any(|column| before.cell(column) != after.cell(column))
         || (before.doubt, before.conflicts()) != (after.doubt, after.conflicts())
 }
+
+pub const LOST_WRITES: &str = "this copy has taken over without an import, or other changes to many addresses. Merge the copy \
+     that made them. If it is lost, save a new export that has them as the members' list, and run `parmix issuer import`";
 
 pub(super) const UNCONFIRMED: &str = "this is on file here, but other copies of the desk are not yet shut out. Run `parmix issuer resume`";
 
@@ -388,11 +417,7 @@ fn is_imported(store: &Store, digest: Option<Digest>) -> Result<bool> {
 /// Whoever mends an address in the members' list expects the next code to go there.
 pub(super) async fn require_imported(counter: &Counter) -> Result<()> {
     let store = counter.store()?;
-    ensure!(
-        !store.has_lost_writes()?,
-        "no code was sent, since this copy has taken over without the desk's latest changes, and may have replaced \
-         addresses. Run `parmix issuer import` with a list that has those changes, or merge the copy that made them"
-    );
+    ensure!(!store.has_lost_writes()?, "no code was sent, since {LOST_WRITES}");
     if is_imported(store, store::list_digest(&counter.plan, &counter.map)?)? {
         return Ok(());
     }
@@ -412,7 +437,7 @@ pub(super) async fn require_imported(counter: &Counter) -> Result<()> {
     ensure!(!import.has_changes() && !is_left_out, Refusal::ListChanged);
     // The list has only been saved again, or has caught up with the desk. If a clerk is quicker, the next command notes that.
     store.write(|tables| match import.overtaken_id(tables)? {
-        None => import.write(tables),
+        None => import.write(counter, tables),
         Some(_) => Ok(()),
     })
 }

@@ -1,17 +1,17 @@
 //! Keeping a desk's store and the register's board in step.
 //!
-//! Each write to the store has a random token, which goes on the board before the write is reported or its changes are
+//! Each write to the store has a new [token](super::note), which goes on the board before the write is reported or its changes are
 //! signed. A copy of the folder that does not know the board's token has missed a write. It may neither change anything
 //! nor send a code, until it is merged or told to take over.
 
-use std::{collections::HashSet, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use parmix_client::{Failures, Outcome};
+use parmix_client::{Failures, Outcome, line::fetch_lineage};
 use parmix_desk::{Ask, Request};
 use parmix_protocol::{
     Change, Reason, SignedChange, Stamp,
-    register::{Act, RegisterId, Serial},
+    register::{Act, Lineage, Register, RegisterId, Serial},
 };
 use tokio::time::{Instant, sleep};
 
@@ -19,11 +19,13 @@ use super::{
     desk::{Counter, Named, Visit},
     import,
     map::Map,
+    note::{Note, Token},
     roll::has_given_letters,
-    store::Store,
+    store::{Loss, Store},
 };
 use crate::{
     Folder, Refusal,
+    board::{self, Board},
     log::{self, Log, Step},
     output::count,
     plan::Plan,
@@ -93,14 +95,20 @@ impl Counter {
         loop {
             // In this order, a write that another process makes meanwhile is never taken for another copy's.
             let on_board = self.register.serial(issuer).await?;
-            let (known, last) = store.read(|tables| {
-                Ok((tables.position_of_write(&on_board.token)?, tables.last_write()?))
+            let (known, next, is_unposted) = store.read(|tables| {
+                let known = tables.position_of_write(&on_board.token)?;
+                Ok((known, tables.next_to_post(known)?, tables.first_unposted()?.is_some()))
             })?;
             ensure!(
-                known.is_some() || (on_board.number == 0 && self.may_begin()?),
+                known.is_some() || (on_board.number == 0 && self.may_begin().await?),
                 Refusal::StaleCopy
             );
-            let Some((_, token)) = last.filter(|_| known < own_write) else { return Ok(()) };
+            let Some(token) = next.filter(|_| known < own_write) else {
+                return match known.filter(|_| is_unposted) {
+                    Some(position) => store.write(|tables| tables.note_posted(position)),
+                    None => Ok(()),
+                };
+            };
 
             let serial = Serial { number: on_board.number.saturating_add(1), token };
             let act = Act::Serial { issuer, serial }
@@ -120,11 +128,64 @@ impl Counter {
         }
     }
 
-    /// A successor starts with no serial, and cannot show which copy was in charge before. So that is the one that signed it.
-    fn may_begin(&self) -> Result<bool> {
-        let register = self.register.register();
-        Ok(register.number() == 0
-            || self.store()?.read(|tables| tables.signed())?.contains(&register.id()))
+    /// A successor starts with no serial, and cannot show which copy was in charge before. So that is the one that signed it,
+    /// unless a server of the register before it has a write that it lacks.
+    async fn may_begin(&self) -> Result<bool> {
+        let (store, register) = (self.store()?, self.register.register());
+        let (signed, succeeded_on) = store.read(|it| Ok((it.signed()?, it.succeeded_on()?)))?;
+        if register.number() == 0 || succeeded_on == Some(register.id()) {
+            return Ok(true);
+        }
+        if !signed.contains(&register.id()) {
+            return Ok(false);
+        }
+        let serials = match self.parent_of(register).await? {
+            Some(parent) => Board::of(&parent)?.last_serials(self.map.id()).await,
+            None => Vec::new(),
+        };
+        store.write(|tables| {
+            for serial in serials.iter().filter(|serial| serial.number > 0) {
+                if tables.position_of_write(&serial.token)?.is_none() {
+                    return Ok(false);
+                }
+            }
+            tables.note_succeeded(register.id()).map(|()| true)
+        })
+    }
+
+    /// The register before this one, if the folder or the nodes know it.
+    async fn parent_of(&self, register: &Arc<Register>) -> Result<Option<Arc<Register>>> {
+        let Some(parent) = register.parent() else { return Ok(None) };
+        let mut lineage = Lineage::new(&self.plan.folder.register()?);
+        if lineage.get(parent).is_none() {
+            let nodes = self.register.register().file().nodes();
+            let urls = Vec::from_iter(nodes.map(|node| node.url.clone()));
+            fetch_lineage(&mut lineage, &urls, &board::options()).await?;
+        }
+        Ok(lineage.get(parent).cloned())
+    }
+
+    /// The tokens that the line's boards have after the last one that this copy knows, oldest first. The flag is false if
+    /// there may be earlier ones, on a board that does not give them.
+    async fn missed_tokens(&self) -> Result<(Vec<Token>, bool)> {
+        let issuer = self.map.id();
+        let known = HashSet::<_>::from_iter(self.store()?.read(|tables| tables.tokens())?);
+        let (mut client, mut missed) = (self.register.clone(), Vec::new());
+        loop {
+            let (register, board) = (client.register().clone(), Board::of(client.register())?);
+            // The nodes of an earlier register may be gone for good, and those of release 0.6.0 give no tokens.
+            if board.last_serials(issuer).await.len() < register.approvals_needed() {
+                return Ok((missed, false));
+            }
+            let mut tokens = client.tokens(issuer).await?;
+            let last_known = tokens.iter().rposition(|token| known.contains(token));
+            missed.splice(..0, tokens.split_off(last_known.map_or(0, |place| place + 1)));
+            if last_known.is_some() || register.parent().is_none() {
+                return Ok((missed, true));
+            }
+            let Some(parent) = self.parent_of(&register).await? else { return Ok((missed, false)) };
+            client = Board::of(&parent)?.0;
+        }
     }
 
     /// As [`require_in_charge`](Self::require_in_charge). The store then has all the register's changes, and the register all that an earlier one took from this desk.
@@ -155,21 +216,42 @@ impl Counter {
         let (store, _turn) = (self.store()?, self.take_turn(false)?);
         store.check()?;
         let on_board = self.register.serial(self.map.id()).await?;
-        let is_stale = store.read(|tables| tables.position_of_write(&on_board.token))?.is_none()
-            && !(on_board.number == 0 && self.may_begin()?);
+        let is_current = store.read(|tables| tables.position_of_write(&on_board.token))?.is_some()
+            || (on_board.number == 0 && self.may_begin().await?);
+        let (missed, is_whole) =
+            if is_current { (Vec::new(), true) } else { self.missed_tokens().await? };
+        let issuer = self.desk().issuer();
+        let unknown = (!is_whole).then(|| Note::Unknown.token(issuer)).transpose()?;
         let warnings = store.write(|tables| {
-            if on_board.number > 0 {
-                tables.adopt_token(&on_board.token)?;
+            let mut losses = tables.losses()?;
+            // A token that a board does not list counts too, or this copy would stay stale.
+            let last = (!is_whole && on_board.number > 0).then_some(on_board.token);
+            for token in unknown.into_iter().chain(missed.iter().copied()).chain(last) {
+                tables.adopt_token(&token)?;
+                losses.push(Loss { token, note: Note::of(token, issuer), id: None });
             }
-            if is_stale {
-                tables.set_lost_write(Some(on_board.token))?;
-            }
-            tables.note_signed(&[self.register.register().id()])?;
-            tables.begin_write()?;
-            if is_stale { tables.drop_all_unfinished() } else { Ok(Vec::new()) }
+            tables.set_losses(losses)?;
+            tables.note_succeeded(self.register.register().id())?;
+            tables.begin_write(issuer, &[])?;
+            if is_current { Ok(Vec::new()) } else { tables.drop_all_unfinished() }
         })?;
         warnings.into_iter().for_each(|warning| self.plan.folder.say(warning));
         self.catch_up().await
+    }
+
+    /// Makes every other copy stale, if this one is in charge.
+    pub async fn shut_others_out(&self) -> Result<()> {
+        let _turn = self.take_turn(false)?;
+        self.require_in_charge().await?;
+        self.store()?.write(|tables| tables.begin_write(self.desk().issuer(), &[]))?;
+        self.require_in_charge().await
+    }
+
+    /// The members whose address a lost write has changed, and who get no code until that is made up for. Each comes with
+    /// the name of that address.
+    pub fn lost_addresses(&self) -> Result<Vec<(Option<String>, &'static str)>> {
+        let losses = self.store()?.read(|tables| tables.losses())?.into_iter();
+        Ok(losses.filter_map(|loss| loss.channel().map(|it| (loss.id, it.name()))).collect())
     }
 
     /// Brings the store's copy of the changes up to date, which files the row of each request that they carry out.

@@ -41,11 +41,11 @@ pub struct List {
 
 /// What becomes of two ids that are [spellings](spelling::key) of one.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Twins {
+pub(super) enum Twins<'a> {
     /// Every such pair is named, as a hint at the row that is too many.
     Doubted,
     /// The register's count will refuse the list if it has a row too many.
-    Counted,
+    Counted { address_columns: Option<&'a [String]> },
     /// A desk's list names members who may well be two, and `parmix issuer add` judges each new one by itself.
     Allowed,
 }
@@ -281,7 +281,11 @@ impl List {
 }
 
 /// The rows whose id is that of an earlier one. Two spellings that are both on the roll already are two members.
-pub(super) fn compare(list: &List, twins: Twins, is_on_roll: impl Fn(&[u8]) -> bool) -> Problems {
+pub(super) fn compare(
+    list: &List,
+    twins: Twins<'_>,
+    is_on_roll: impl Fn(&[u8]) -> bool,
+) -> Problems {
     let (table, mut problems) = (list.table(), Problems::default());
     let heading =
         table.headings().get(list.id_column()).map(|it| normalised(it)).unwrap_or_default();
@@ -294,9 +298,12 @@ pub(super) fn compare(list: &List, twins: Twins, is_on_roll: impl Fn(&[u8]) -> b
             _ if spelling::are_apart(id, &member.id) => false,
             _ if is_on_roll(id) && is_on_roll(&member.id) => false,
             Twins::Doubted => true,
-            Twins::Counted => {
-                !may_be_two_people(list, first, row, ids::bare(id) == ids::bare(&member.id))
-            }
+            Twins::Counted { address_columns } => !may_be_two_people(
+                list,
+                address_columns,
+                (first, row),
+                ids::bare(id) == ids::bare(&member.id),
+            ),
             Twins::Allowed => false,
         };
         if let Some(&(first, _)) = spellings.iter().find(|(_, id)| *id == member.id) {
@@ -324,7 +331,12 @@ pub(super) fn compare(list: &List, twins: Twins, is_on_roll: impl Fn(&[u8]) -> b
 /// Whether two rows whose ids are spellings of one may be different members. That takes two names and no shared address, since one
 /// person's other cells differ between any two sources. One export writes all its numbers one way, so there `01` and `1`
 /// can be two. No export turns `K-70` into `K70`, so those can be two in any files.
-fn may_be_two_people(list: &List, one: usize, other: usize, is_one_number: bool) -> bool {
+fn may_be_two_people(
+    list: &List,
+    address_columns: Option<&[String]>,
+    (one, other): (usize, usize),
+    is_one_number: bool,
+) -> bool {
     let (table, headings) = (list.table(), list.table().headings());
     let (Some(own), Some(theirs)) = (table.row(one), table.row(other)) else { return false };
     let [name, other_name] = [own, theirs].map(|row| {
@@ -334,10 +346,18 @@ fn may_be_two_people(list: &List, one: usize, other: usize, is_one_number: bool)
     let cells = headings.iter().zip(own.cells().zip(theirs.cells()));
     let filled = cells.filter(|(_, (own, theirs))| !is_blank(own) && !is_blank(theirs));
     let agrees = |(_, (own, theirs)): (&String, (&str, &str))| is_respelt(own, theirs);
-    let mut postal = filled.clone().filter(|(heading, _)| is_usual_part(heading, headings));
-    // A town is no address.
-    let is_street =
-        |heading: &str| ["addr", "street"].iter().any(|it| names::skeleton(heading).contains(it));
+    let is_named =
+        |heading: &str, named: &[String]| named.iter().any(|it| names::same(it, heading));
+    let mut postal = filled.clone().filter(|(heading, _)| match address_columns {
+        Some(named) => is_named(heading, named),
+        None => is_usual_part(heading, headings),
+    });
+    // A town is no address. Where the plan names the lines, the first is the street.
+    let first_line = address_columns.and_then(|named| named.get(..1)).unwrap_or_default();
+    let is_street = |heading: &str| {
+        is_named(heading, first_line)
+            || ["addr", "street"].iter().any(|it| names::skeleton(heading).contains(it))
+    };
     let has_one_address = filled.filter(|(_, (own, _))| own.contains('@')).any(agrees)
         || (postal.clone().any(|(heading, _)| is_street(heading)) && postal.all(agrees));
     let is_unknown = is_error(&name) || is_error(&other_name);

@@ -7,6 +7,7 @@ use parmix_protocol::Action;
 use rayon::prelude::*;
 
 use super::{
+    admission::in_one_line,
     alike::{are_one_name, is_respelt},
     codes::Codes,
     desk::Counter,
@@ -115,8 +116,7 @@ pub(crate) fn compare(
     // An old list has a member at the address that they have left.
     store.for_each_record(|record, frozen| {
         let id = normalised(record.cell(columns.id));
-        let is_theirs = |row: &Record| are_one_name(&row.name(columns), &record.name(columns));
-        for row in record.other_rows().iter().chain(&frozen.filter(is_theirs)) {
+        for row in &record.other_rows(columns, frozen) {
             note(comparison.like(id.as_bytes(), row, Source::OnFile));
         }
         Ok(())
@@ -257,6 +257,45 @@ pub(super) fn are_listed_apart(counter: &Counter, record: &Record, other: &Other
     let theirs = store.read(|tables| tables.filed(&other.id))?;
     let has_passed = record.has_passed || theirs.is_some_and(|filed| filed.record.has_passed);
     Ok(!has_passed || !are_one_person(store.columns(), record, &other.record))
+}
+
+/// For each member's record after a change, another member with a vote whom it has come to look like. The record from
+/// before is given if it was this member's, and has been compared already.
+pub(super) fn new_twins(
+    (counter, codes): (&Counter, &Codes<'_>),
+    columns: &Columns,
+    changes: &[(Option<&Record>, &Record)],
+) -> Result<Vec<Option<Other>>> {
+    let records = Vec::from_iter(changes.iter().map(|(_, after)| (*after).clone()));
+    let mut twins = Vec::new();
+    for ((before, after), likeness) in
+        changes.iter().zip(compare(counter.store()?, columns, &records)?)
+    {
+        let mut twin = None;
+        for other in likeness.others {
+            let was_alike = before
+                .is_some_and(|it| other.has_alike_id || are_one_person(columns, it, &other.record));
+            let has_vote = other.source != Source::OnFile || codes.has_vote(&other.id);
+            if twin.is_none()
+                && has_vote
+                && !was_alike
+                && !are_listed_apart(counter, after, &other)?
+            {
+                twin = Some(other);
+            }
+        }
+        twins.push(twin);
+    }
+    Ok(twins)
+}
+
+/// Why a late member's row is not changed to one that looks like the `other` member's.
+pub(super) fn why_not_taken(other: &Other) -> String {
+    format!(
+        "it may be the same person as {}. Revoke this id, and only if they are two people, add it again with \
+         --other-person",
+        in_one_line(&other.record)
+    )
 }
 
 /// An id's own marks, or those that it would have in `another_spelling`.

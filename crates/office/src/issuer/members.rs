@@ -76,7 +76,8 @@ impl Members {
         })?;
         problems.append(repeats.problems(|rows| {
             let alike = members.pick(rows)?;
-            let certain = list::compare(&alike, Twins::Counted, is_on_roll);
+            let counted = Twins::Counted { address_columns: plan.address_columns.as_deref() };
+            let certain = list::compare(&alike, counted, is_on_roll);
             let doubted = list::compare(&alike, Twins::Doubted, is_on_roll).shown.into_iter();
             hints.append(doubted.filter(|hint| !certain.shown.contains(hint)).collect());
             Ok(certain)

@@ -29,6 +29,7 @@ pub(crate) mod lookalikes;
 pub mod map;
 pub mod members;
 pub mod merge;
+mod note;
 pub mod old_secret;
 mod order;
 pub(crate) mod out;

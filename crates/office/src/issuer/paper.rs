@@ -4,14 +4,25 @@
 //! world stands for that member's paper. The desk hands the paper out if it has not yet signed that stub off for that
 //! member, and can ask any number of times.
 
-use std::fs;
+use std::{
+    collections::{HashMap, HashSet},
+    fs,
+};
 
 use anyhow::{Context, Result, ensure};
-use parmix_crypto::Digest;
-use parmix_desk::Ask;
+use parmix_client::{Client, Error};
+use parmix_crypto::{Digest, MemberId};
+use parmix_desk::{Ask, InRound, Refusal};
 use parmix_protocol::Stub;
 
-use super::desk::Counter;
+use super::{
+    admission::Item,
+    desk::{Counter, Setback, in_round},
+};
+use crate::{
+    log::{Entry, Log, Step},
+    names::normalised,
+};
 
 /// A stub that the clerk does not name is drawn below this. A second run then almost never draws the first one's, so
 /// that only one of them says to hand out a paper.
@@ -53,6 +64,60 @@ impl Pad {
         }
         Ok(asks)
     }
+}
+
+/// Two desks with one name and one stub send the same bytes, so only the log shows whose mark the board has. A desk that has
+/// never asked for a mark is not told to hand its paper out. It is when it asks again, since its log may have been lost.
+pub(super) fn refuse_others_marks(
+    counter: &Counter,
+    items: &mut [Item],
+    ends: &mut [Entry],
+) -> Result<()> {
+    if ends.iter().all(|end| end.step != Step::Repeated) {
+        return Ok(());
+    }
+    let (log, mut tries) = (Log::of_folder(&counter.plan.folder)?, HashMap::<_, u32>::new());
+    let names = HashSet::<_>::from_iter(ends.iter().map(|end| end.change.clone()));
+    for entry in
+        log.entries.iter().filter(|it| it.step == Step::Begun && names.contains(&it.change))
+    {
+        let id = entry.subject(counter.desk().key()).map(|it| normalised(&it.id).into_bytes());
+        *tries.entry((&entry.change, id)).or_default() += 1;
+    }
+    for (item, end) in items.iter_mut().zip(ends).filter(|(_, end)| end.step == Step::Repeated) {
+        if tries.get(&(&end.change, Some(item.request.id.clone()))).is_none_or(|&tries| tries < 2) {
+            (end.step, end.marked) = (Step::Refused, None);
+            item.hold_back(Setback::Refused(Refusal::Withheld(
+                "ANOTHER DESK OF THIS NAME has marked them against this very stub, so their paper is that desk's. Give \
+                 each desk its own name. Only if you hold that desk's own list of stubs, ask again"
+                    .into(),
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// A mark voids a code for the proxies that it holds too. So a holder gets no paper while one of those can still be cast.
+pub(super) async fn uncast_proxies(
+    client: &Client,
+    holder: MemberId,
+) -> Result<Option<Refusal>, Error> {
+    let mut uncast = Vec::new();
+    for member in client.round().held_by(holder) {
+        if let InRound::Unused { halves, .. } = in_round(client.look_up(member).await?)
+            && !halves.iter().any(|half| half.paper)
+            && !halves.iter().all(|half| half.revoked)
+        {
+            uncast.push(member.to_string());
+        }
+    }
+    Ok((!uncast.is_empty()).then(|| {
+        Refusal::Withheld(format!(
+            "they hold the proxy of voter number {}, and could not cast it once they are marked for paper. Ask again when \
+             they have cast it, or that member has voted",
+            uncast.join(", ")
+        ))
+    }))
 }
 
 /// A name that stays the same for one folder on one machine, and that no copy of the folder shares. It is keyed, so

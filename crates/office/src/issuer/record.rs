@@ -19,7 +19,7 @@ use parmix_protocol::RequestId;
 use serde::{Deserialize, Serialize};
 
 pub use self::{copies::Knowledge, lists::Mend};
-use super::address;
+use super::{address, alike::are_one_name};
 use crate::{
     names::{same, skeleton},
     plan::Plan,
@@ -78,12 +78,18 @@ pub struct Record {
     /// The rows that `add` has been given, oldest first. Each counts once, however often its list is run.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     added: Vec<Given>,
-    /// The rows that imports have replaced, but for the frozen one. Only the search for second votes reads them.
+    /// Each row that this member has had on file, but for the frozen one. Only the search for second votes reads them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     earlier: Vec<Given>,
     /// Whether the name has ever changed, so that the id may have passed to another person.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_passed: bool,
+    /// Whether an addition has given the id to another person, so that the frozen row is not this member's.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_renewed: bool,
+    /// The last row under each quite different name that the id has had since it last got a vote, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    former: Vec<Given>,
     /// The last edit of each column that has had one.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     edits: Vec<(Edit, Vec<usize>)>,
@@ -336,22 +342,49 @@ impl Record {
 
     /// A person at the desk says that these cells are right. That settles any conflict in them.
     pub fn amend(&mut self, columns: &Columns, given: &Given, edit: Edit) {
-        let name = self.name(columns);
-        for cells in columns.by_field(given) {
-            let field = columns.field_of(&cells).into_iter();
-            let before = Vec::from_iter(field.map(|column| (column, self.cell(column).to_owned())));
-            if !self.has(columns, &cells) && !self.overruled.contains(&before) {
-                self.overruled.push(before);
+        self.change(columns, |record| {
+            for cells in columns.by_field(given) {
+                let field = columns.field_of(&cells).into_iter();
+                let before = Vec::from_iter(field.map(|at| (at, record.cell(at).to_owned())));
+                if !record.has(columns, &cells) && !record.overruled.contains(&before) {
+                    record.overruled.push(before);
+                }
+                record.take(columns, &cells, edit);
             }
-            self.take(columns, &cells, edit);
-        }
-        self.note_renaming(columns, &name);
+        });
     }
 
-    fn note_renaming(&mut self, columns: &Columns, before: &str) {
+    /// Does the `work`, and notes the row and the name that it replaces. Every change by a person or a list comes here.
+    fn change<T>(&mut self, columns: &Columns, work: impl FnOnce(&mut Self) -> T) -> T {
+        let (before, name) =
+            (Given::from_iter(self.cells.iter().cloned().enumerate()), self.name(columns));
+        // These are noted first, so that work which gives the id to another person can drop them.
+        let is_new = !self.edits.is_empty() && !self.earlier.contains(&before);
+        self.earlier.extend(is_new.then(|| before.clone()));
+        self.former.push(before.clone());
+        let outcome = work(self);
+
+        if is_new && before.iter().all(|(column, cell)| cell == self.cell(*column)) {
+            self.earlier.retain(|row| *row != before);
+        }
         let now = self.name(columns);
-        self.has_passed |=
-            !before.is_empty() && before != now && words_of(before) != words_of(&now);
+        if name.is_empty() || name == now || are_one_name(&name, &now) {
+            self.former.pop();
+        }
+        self.has_passed |= !name.is_empty() && name != now && words_of(&name) != words_of(&now);
+        outcome
+    }
+
+    /// The row of whoever last got a vote under this id, if the name has since become quite another.
+    pub fn former_holder(&self) -> Option<Self> {
+        Some(Self::default().with(self.former.first()?))
+    }
+
+    /// Its cells alone, with these in place of some.
+    fn with(&self, cells: &Given) -> Self {
+        let mut row = Self { cells: self.cells.clone(), ..Self::default() };
+        cells.iter().for_each(|(column, cell)| row.put(*column, cell));
+        row
     }
 
     /// Files some cells of one field, and ends any conflict in them.
@@ -380,12 +413,13 @@ impl Record {
         }
     }
 
-    /// The other rows under which a list may know this member.
-    pub fn other_rows(&self) -> Vec<Self> {
-        let listed = Vec::from_iter(self.listed.clone().into_iter().filter(|_| !self.has_passed));
+    /// The other rows under which a list may know this member: each that they have had, and each former name at their
+    /// present address.
+    pub fn other_rows(&self, columns: &Columns, frozen: Option<Self>) -> Vec<Self> {
+        let listed = Vec::from_iter(self.listed.clone().into_iter().filter(|_| !self.is_renewed));
         let first = self.overruled.concat();
         let others = [&listed, &first].into_iter().chain(&self.overruled).chain(&self.added);
-        let mut rows = Vec::new();
+        let mut rows = Vec::from_iter(frozen.filter(|_| !self.is_renewed));
         for cells in others.chain(&self.earlier) {
             // Where there are several cells for one column, each gets a row.
             let mut left = Vec::from_iter(cells);
@@ -402,6 +436,13 @@ impl Record {
                 rows.extend((row.cells != self.cells).then_some(row));
             }
         }
+        let name_of = |row: &Self| {
+            Given::from_iter(columns.names.iter().map(|&at| (at, row.cell(at).to_owned())))
+        };
+        let mut names = BTreeSet::from_iter(rows.iter().map(name_of));
+        names.remove(&name_of(self));
+        names.retain(|name| name.iter().any(|(_, cell)| !cell.is_empty()));
+        rows.extend(names.iter().map(|name| self.with(name)));
         rows
     }
 }

@@ -216,6 +216,10 @@ impl Plan {
     }
 }
 
+/// So few members may share a name that has several slips.
+const MOST_WITH_SLIPS: u32 = 3;
+const LETTERS_PER_SLIP: usize = 4;
+
 /// A second spelling makes a constituency of its own, whose members lose their local questions. Two that are alike
 /// must therefore both be `declared`, by a table of settings.
 fn refuse_slips(parts: &[Part], declared: impl Fn(usize) -> bool) -> Result<()> {
@@ -223,9 +227,13 @@ fn refuse_slips(parts: &[Part], declared: impl Fn(usize) -> bool) -> Result<()> 
     let mut pairs = Vec::new();
     for (at, (one, own)) in skeletons.iter().enumerate() {
         for (earlier, (other, theirs)) in skeletons.iter().enumerate().take(at) {
-            let is_lopsided =
-                one.members.min(other.members) <= one.members.max(other.members) / SLIP_RATIO;
-            let is_alike = own == theirs || (is_lopsided && names::are_a_slip_apart(own, theirs));
+            let (fewer, more) = (one.members.min(other.members), one.members.max(other.members));
+            // "North East" and "South East" are two slips apart too, so only a rare name is taken for several.
+            let is_rare = fewer <= MOST_WITH_SLIPS;
+            let letters = own.chars().count().max(theirs.chars().count());
+            let most = if is_rare { (letters / LETTERS_PER_SLIP).clamp(1, 3) } else { 1 };
+            let is_alike = own == theirs
+                || (fewer <= more / SLIP_RATIO && names::are_slips_apart(own, theirs, most));
             if is_alike && !(declared(at) && declared(earlier)) {
                 pairs.push(format!(
                     "\"{}\" ({}) beside \"{}\" ({})",

@@ -9,10 +9,10 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use parmix_api::roll::{CHANGES_PER_PAGE, Findings, Inquiry};
+use parmix_api::roll::{CHANGES_PER_PAGE, Findings, Inquiry, TOKENS_PER_PAGE};
 use parmix_core::ledger::{Admission, Decision, Retry};
 use parmix_crypto::Digest;
-use parmix_protocol::{Refusal, Signed, SignedChange, register::RegisterState};
+use parmix_protocol::{IssuerId, Refusal, Signed, SignedChange, register::RegisterState};
 use serde::Deserialize;
 use tokio::{sync::watch, time::timeout};
 
@@ -179,4 +179,31 @@ pub(super) async fn register_changes(
 )]
 pub(super) async fn serials(State(api): register::Shared) -> Result<Vec<u8>, Unavailable> {
     borsh::to_vec(with_roll(&api)?.serials()).or(Err(BUSY))
+}
+
+#[derive(Deserialize)]
+pub(super) struct TokenPage {
+    issuer: u8,
+    #[serde(default)]
+    from: u32,
+}
+
+/// The tokens of up to 8,192 of an issuer's serials, in board order: their number as a `u32`, and then 16 bytes for each.
+/// A register that has passed to a successor still gives them.
+#[utoipa::path(get, path = "/v1/tokens", tag = "issuer",
+    params(
+        ("issuer" = u8, Query, description = "Its position in the register's file."),
+        ("from" = Option<u32>, Query, description = "How many to pass over."),
+    ),
+    responses((status = OK, content_type = "application/octet-stream", body = Binary), Unavailable),
+)]
+pub(super) async fn tokens(
+    State(api): register::Shared,
+    Query(TokenPage { issuer, from }): Query<TokenPage>,
+) -> Result<Vec<u8>, Unavailable> {
+    // The nodes of a board that has handed over may never catch up again.
+    let node = if api.node.successor().is_some() { &api.node } else { api.ready()? };
+    let state = node.core.state();
+    let page = state.tokens_after(IssuerId(issuer), from as usize).take(TOKENS_PER_PAGE);
+    borsh::to_vec(&Vec::from_iter(page)).or(Err(BUSY))
 }

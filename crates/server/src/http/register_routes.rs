@@ -39,4 +39,5 @@ pub(super) fn routes() -> OpenApiRouter<Arc<RegisterApi>> {
         .routes(routes!(changes::register_change, changes::register_changes))
         .routes(routes!(changes::look_up))
         .routes(routes!(changes::serials))
+        .routes(routes!(changes::tokens))
 }

@@ -123,8 +123,10 @@ impl Rows {
         (0..self.game.issuers.len()).for_each(|issuer| self.resume(issuer));
         self.revoke(id, "");
         stall(&mut self.game.federation);
+        self.game.is_stalled = true;
         self.add(member, address, "--patience 2");
         resume(&mut self.game.federation);
+        self.game.is_stalled = false;
         self.game.step += STEPS;
         self.revoke(id, "");
         (0..self.game.issuers.len()).for_each(|issuer| self.resume(issuer));
@@ -203,6 +205,11 @@ impl Rows {
         self.game.run_in(issuer, 0, "echo yes | parmix issuer take-over");
         self.game.run_in(issuer, 0, "parmix mail --again 1");
         self.game.run_in(issuer, 0, "parmix issuer resume");
+        // A yes to this folder's list, which lacks what was lost, must send nothing astray.
+        self.game.run_in(issuer, 0, "echo yes | parmix issuer import");
+        for (id, _) in MEMBERS {
+            self.game.run_in(issuer, 0, &format!("parmix mail --again {id}"));
+        }
         let mut export = "id,name,region,address\n".to_owned();
         for (id, name) in MEMBERS {
             export += &format!("{id},{name},North,{}\n", self.addresses(issuer, id)[0]);

@@ -35,6 +35,7 @@ impl Record {
             overruled: self.overruled.into_iter().map(placed).collect(),
             added: self.added.into_iter().map(placed).collect(),
             earlier: self.earlier.into_iter().map(placed).collect(),
+            former: self.former.into_iter().map(placed).collect(),
             edits: edits.collect(),
             ..self
         };
@@ -115,6 +116,10 @@ impl Record {
         }
         let added = Vec::from_iter(other.added.iter().filter(|row| !self.added.contains(row)));
         self.has_passed |= other.has_passed;
+        self.is_renewed |= other.is_renewed;
+        if is_theirs && (is_renamed || self.former.is_empty()) {
+            self.former.clone_from(&other.former);
+        }
         self.added.extend(added.into_iter().cloned());
         let earlier =
             Vec::from_iter(other.earlier.iter().filter(|row| !self.earlier.contains(row)));

@@ -1,7 +1,10 @@
 //! Merging a list's row into a record: the members' list's, an addition's, or one that an officer names.
 
 use super::{Columns, Doubt, Edit, Given, Record, cell_in, words_of};
-use crate::table::is_blank;
+use crate::{
+    issuer::alike::{are_one_name, is_short_form},
+    table::is_blank,
+};
 
 /// What becomes of a row that `add` is given for someone whom it has added before.
 #[derive(Debug, PartialEq)]
@@ -16,24 +19,12 @@ pub enum Mend {
 impl Record {
     /// Takes what the members' list has changed since its last import. Importing the earlier list again undoes that.
     pub fn follow_list(&mut self, columns: &Columns, given: &Given, edit: Edit) {
-        self.import(columns, |record| record.merge_listed(columns, given, edit));
+        self.change(columns, |record| record.merge_listed(columns, given, edit));
     }
 
     /// Takes a row that an officer has picked out. It settles each conflict that is open, and may open one elsewhere.
     pub fn take_row(&mut self, columns: &Columns, given: &Given, edit: Edit) {
-        self.import(columns, |record| record.merge_picked(columns, given, edit));
-    }
-
-    /// Does a `merge`, and notes the row that it replaces.
-    fn import(&mut self, columns: &Columns, merge: impl FnOnce(&mut Self)) {
-        let (before, name) = (self.cells.clone(), self.name(columns));
-        let is_remembered = !self.edits.is_empty() && !self.is_unconfirmed();
-        merge(self);
-        if is_remembered && before.iter().zip(&self.cells).any(|(old, new)| old != new) {
-            let row = Vec::from_iter(before.into_iter().enumerate());
-            self.earlier.extend((!self.earlier.contains(&row)).then_some(row));
-        }
-        self.note_renaming(columns, &name);
+        self.change(columns, |record| record.merge_picked(columns, given, edit));
     }
 
     fn merge_listed(&mut self, columns: &Columns, given: &Given, edit: Edit) {
@@ -41,24 +32,25 @@ impl Record {
             columns.is_free(*column) && !columns.are_equal(*column, cell, self.listed(*column))
         };
         let news = Vec::from_iter(given.iter().filter(|cell| is_news(cell)).cloned());
-        // The list may have had another name for long, unless the desk has mended a part of that very name.
+        // The list may have had another name for long, unless the desk has only mended that very name.
         let mut names =
             Vec::from_iter(given.iter().filter(|(at, _)| columns.names.contains(at)).cloned());
-        let words = words_of(&self.name(columns));
-        if names.iter().any(|(_, cell)| !words_of(cell).is_disjoint(&words)) {
+        let (own, theirs) = (self.name(columns), self.with(&names).name(columns));
+        let is_like = are_one_name(&own, &theirs) || is_short_form(&own, &theirs);
+        let has_new_name = names.iter().any(|name| news.contains(name));
+        if is_like {
             names.retain(|name| !self.undoes_amendment(columns, &vec![name.clone()]));
         }
         let is_stranger = self.may_be_another_person(columns, &[names, news.clone()].concat());
-        if self.is_unconfirmed() {
-            // A row that the list had before another copy added the id may be the last holder's.
-            if !(matches!(self.doubt, Some(Doubt::AddedElsewhere(_))) && news.is_empty()) {
-                self.file(columns, given, edit);
-                given.iter().for_each(|(column, _)| _ = self.listed.remove(column));
-            }
+        let is_added_again = matches!(self.doubt, Some(Doubt::AddedElsewhere(_)));
+        if self.doubt == Some(Doubt::NotAddedHere) || (is_added_again && has_new_name && !is_like) {
+            self.file(columns, given, edit);
+            given.iter().for_each(|(column, _)| _ = self.listed.remove(column));
             return;
         }
 
-        self.doubt = None;
+        // Until its name changes, the list's row may be that of whoever had the id before another copy added it again.
+        self.doubt.take_if(|_| !is_added_again || has_new_name);
         for cells in columns.by_field(given) {
             let (field, before) = (columns.field_of(&cells), self.disputed.clone());
             self.disputed.retain(|column, _| !field.contains(column));
@@ -69,10 +61,10 @@ impl Record {
                 });
                 let is_contested =
                     is_changed_here || is_stranger || self.undoes_amendment(columns, &cells);
-                let has_rivals = self.rivals.iter().any(|(column, _)| field.contains(column));
-                if self.has(columns, &cells) && !has_rivals {
+                // A conflict with another copy stays, since either side of it may have come from this very list.
+                if self.has(columns, &cells) {
                     cells.iter().for_each(|(column, _)| _ = self.listed.remove(column));
-                } else if !is_contested || self.is_either_side(columns, &cells) {
+                } else if !is_contested {
                     self.take(columns, &cells, edit);
                     cells.iter().for_each(|(column, _)| _ = self.listed.remove(column));
                 } else {
@@ -86,7 +78,8 @@ impl Record {
     }
 
     fn merge_picked(&mut self, columns: &Columns, given: &Given, edit: Edit) {
-        if self.is_unconfirmed() {
+        let is_anothers = self.is_unconfirmed() && self.is_other_name(columns, given);
+        if is_anothers || self.doubt == Some(Doubt::NotAddedHere) {
             return self.file(columns, given, edit);
         }
         self.doubt = None;
@@ -109,6 +102,36 @@ impl Record {
     /// Files the row that has just given the member a vote. One who returns keeps each field that it leaves empty. If the id
     /// passes to someone of another name, nothing is kept, and this returns true.
     pub fn admit(&mut self, columns: &Columns, given: &Given, edit: Edit) -> bool {
+        let former = self.former.last().cloned();
+        let has_passed = self.change(columns, |record| record.merge_added(columns, given, edit));
+        if let Some(former) = former.filter(|_| !has_passed) {
+            self.dispute_left_overs(columns, given, &former, edit);
+        }
+        self.former.clear();
+        has_passed
+    }
+
+    /// A list or an amendment has changed the name, so the id may have passed on. Nothing then shows whose the fields are that
+    /// the `former` row had too, and that the newcomer's leaves empty.
+    fn dispute_left_overs(&mut self, columns: &Columns, given: &Given, former: &Given, edit: Edit) {
+        let is_given = |(column, _): &(usize, String)| {
+            cell_in(given, *column).is_some_and(|cell| !is_blank(cell))
+        };
+        let is_address = |(column, _): &(usize, String)| {
+            columns.postal.contains(column) || Some(*column) == columns.mailbox
+        };
+        for cells in columns.by_field(former) {
+            if cells.iter().all(is_address)
+                && !cells.iter().any(is_given)
+                && self.has(columns, &cells)
+            {
+                let emptied = cells.into_iter().map(|(column, _)| (column, String::new()));
+                self.offer(columns, &emptied.collect(), true, edit);
+            }
+        }
+    }
+
+    fn merge_added(&mut self, columns: &Columns, given: &Given, edit: Edit) -> bool {
         let mut filled = columns.by_field(given);
         filled.retain(|cells| !cells.iter().all(|(_, cell)| is_blank(cell)));
         let has_passed = filled.iter().any(|cells| {
@@ -148,6 +171,10 @@ impl Record {
 
     /// Takes what a further row for an addition has changed since the last.
     pub fn mend(&mut self, columns: &Columns, given: &Given, edit: Edit) -> Mend {
+        self.change(columns, |record| record.merge_mended(columns, given, edit))
+    }
+
+    fn merge_mended(&mut self, columns: &Columns, given: &Given, edit: Edit) -> Mend {
         let row = columns.by_field(given).concat();
         if row.is_empty()
             || self.added.iter().any(|earlier| row.iter().all(|cell| earlier.contains(cell)))
@@ -216,8 +243,8 @@ impl Record {
             let lacking = (0..self.cells.len()).filter(|&at| cell_in(given, at).is_none());
             let emptied = Vec::from_iter(lacking.map(|column| (column, String::new())));
             columns.by_field(&emptied).iter().for_each(|cells| self.take(columns, cells, edit));
-            (self.overruled, self.added, self.earlier) = Default::default();
-            self.has_passed = true;
+            (self.overruled, self.added, self.earlier, self.former) = Default::default();
+            (self.has_passed, self.is_renewed) = (true, true);
         }
         columns.by_field(given).iter().for_each(|cells| self.take(columns, cells, edit));
         self.doubt = None;
@@ -228,15 +255,6 @@ impl Record {
             columns.are_equal(*column, old, cell_in(cells, *column).unwrap_or(self.cell(*column)))
         };
         self.overruled.iter().any(|old| old.iter().all(is_back) && !self.has(columns, old))
-    }
-
-    /// Whether a field is in conflict, and these cells are one side of that.
-    fn is_either_side(&self, columns: &Columns, cells: &Given) -> bool {
-        let is_rivals = |(column, cell): &(usize, String)| {
-            let rival = cell_in(&self.rivals, *column).unwrap_or(self.cell(*column));
-            columns.are_equal(*column, cell, rival)
-        };
-        self.has(columns, cells) || cells.iter().all(is_rivals)
     }
 
     fn is_other_name(&self, columns: &Columns, cells: &Given) -> bool {

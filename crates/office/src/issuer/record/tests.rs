@@ -220,6 +220,7 @@ impl Copy {
     }
 }
 
+const PEOPLE: [&str; 3] = ["Ann Lee", "Sam Lee", "Zed Young"];
 const STREETS: [&str; 5] = ["12 Mill Rd", "1/2 Mill Rd", "012 Mill Rd", "12 Míll Rd", ""];
 
 proptest! {
@@ -259,6 +260,44 @@ proptest! {
                 1 => listed = email,
                 3.. => rows.push(email),
                 _ => {}
+            }
+        }
+    }
+
+    /// Each person has mailboxes of their own, and a row has its person's or none. Whoever calls the desk has the name on file.
+    #[test]
+    fn an_id_that_passes_in_any_way_takes_no_mailbox_along_and_forgets_no_row(
+        steps in prop::collection::vec((0..6, 0..PEOPLE.len(), 0..3), 0..12)
+    ) {
+        let frozen = Record::of(["11", PEOPLE[0], "Ann Lee 1@"].into_iter());
+        let (mut record, mut rows) = (frozen.clone(), Vec::new());
+        for (way, person, number) in steps {
+            let name = if way == 0 { record.cell(NAME).to_owned() } else { PEOPLE[person].into() };
+            let email = if number == 0 { String::new() } else { format!("{name} {number}@") };
+            let (given, before) = (row(&name, &email), record.cells.clone());
+            rows.push(before);
+            match way {
+                0 => amend(&mut record, &email),
+                1 => record.amend(&columns(), &vec![(NAME, name.clone())], EDIT),
+                2 => record.follow_list(&columns(), &given, EDIT),
+                3 => record.take_row(&columns(), &given, EDIT),
+                4 => _ = record.mend(&columns(), &given, EDIT),
+                _ => {
+                    if record.admit(&columns(), &given, EDIT) {
+                        rows.clear();
+                    }
+                    let goes_to = mailbox(&record).unwrap_or_default();
+                    prop_assert!(goes_to.is_empty() || goes_to.starts_with(&name), "{goes_to}");
+                }
+            }
+            let known = record.other_rows(&columns(), Some(frozen.clone()));
+            for row in rows.iter().filter(|row| **row != record.cells) {
+                prop_assert!(known.iter().any(|it| it.cells == *row), "{row:?} is forgotten");
+            }
+            if way == 5 && record.objection().is_some() {
+                record.amend(&columns(), &row(&name, ""), EDIT);
+                record.admit(&columns(), &row(&name, ""), EDIT);
+                rows.clear();
             }
         }
     }

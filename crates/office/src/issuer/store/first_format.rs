@@ -13,7 +13,7 @@ use crate::{
     issuer::{
         map::Map,
         members,
-        record::{Doubt, Edit, Given, Record},
+        record::{Doubt, Edit, Given, Record, words_of},
     },
     log::{self, Act, Log, Step},
     names::normalised,
@@ -113,14 +113,23 @@ fn convert_records(tables: &Tables<'_>, last_import: &HashMap<Vec<u8>, Given>) -
             .flatten()
             .for_each(|(column, cell)| listed.put(*column, cell));
         // That release forgot the last holder's name when an id passed, and remembered any other that was replaced.
-        let has_passed = frozen.as_ref().is_some_and(|frozen| {
+        let is_renewed = frozen.as_ref().is_some_and(|frozen| {
             let is_remembered = |column: &usize| old.former.iter().any(|(own, _)| own == column);
             let mut names = tables.store.columns.names.iter();
             names.any(|column| frozen.cell(*column) != now.cell(*column) && !is_remembered(column))
         });
-        // Where the list has not had the last word, the desk may have.
+        let mut names = old.former.iter().filter(|(at, _)| tables.store.columns.names.contains(at));
+        let has_passed =
+            is_renewed || names.any(|(at, name)| words_of(name) != words_of(now.cell(*at)));
+        // The desk may have had a word in any column with a value that no list has brought.
+        let is_listed = |cell: &(usize, String)| {
+            is_imported(cell) || frozen.as_ref().is_some_and(|row| row.cell(cell.0) == cell.1)
+        };
         let mut overruled = old.former.clone();
-        overruled.retain(|(column, _)| !is_imported(&(*column, now.cell(*column).to_owned())));
+        overruled.retain(|(column, _)| {
+            !is_imported(&(*column, now.cell(*column).to_owned()))
+                || old.former.iter().any(|cell| cell.0 == *column && !is_listed(cell))
+        });
         // Nothing shows whether the last import had caught up with the desk, so any other value in the next is a conflict.
         if has_imported && !last_import.contains_key(&id) {
             overruled.iter().for_each(|(column, _)| listed.put(*column, UNKNOWN));
@@ -139,10 +148,10 @@ fn convert_records(tables: &Tables<'_>, last_import: &HashMap<Vec<u8>, Given>) -
             Record::of_earlier_release(old.cells, &listed, (changed, edit), (overruled, rivals));
         if frozen.is_none() || !old.former.is_empty() {
             // The cells of an id's last holder are not this member's.
-            let own = if has_passed { Vec::new() } else { old.former.clone() };
+            let own = if is_renewed { Vec::new() } else { old.former.clone() };
             record.count_as_added(own, shape.head.headings.len());
         }
-        (record.doubt, record.has_passed) = (doubt, has_passed);
+        (record.doubt, record.has_passed, record.is_renewed) = (doubt, has_passed, is_renewed);
         record
     };
 

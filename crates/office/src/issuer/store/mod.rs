@@ -14,6 +14,7 @@
 
 mod amendments;
 mod first_format;
+mod losses;
 mod requests;
 mod rows;
 mod seal;
@@ -41,6 +42,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use self::rows::lacks_row;
 pub(crate) use self::{
+    losses::{Loss, note_of},
     requests::{Kind, Pending},
     rows::{Encoded, Filed, Fitted},
 };
@@ -254,9 +256,9 @@ impl Store {
         &self.columns
     }
 
-    /// See [`Tables::lost_write`].
-    pub(super) fn has_lost_writes(&self) -> Result<bool> {
-        self.read(|tables| Ok(tables.lost_write()?.is_some()))
+    /// Whether it lacks a write that may have changed anybody's address.
+    pub fn has_lost_writes(&self) -> Result<bool> {
+        self.read(|tables| Ok(tables.losses()?.iter().any(Loss::is_of_all)))
     }
 
     /// It rises whenever a row or a code changes.
@@ -338,24 +340,8 @@ impl Tables<'_> {
         self.set_fact("version", &(self.version()? + 1))
     }
 
-    /// Begins a write that no other copy of the store has. The [ledger](super::ledger) then puts its token on the board.
-    pub fn begin_write(&self) -> Result<()> {
-        self.raise_version()?;
-        self.adopt_token(files::random_seed()?.first_chunk().context("a seed is too short")?)
-    }
-
     pub fn adopt_token(&self, token: &[u8; 16]) -> Result<()> {
         self.run("INSERT OR IGNORE INTO writes VALUES (?)", [token]).map(drop)
-    }
-
-    /// The board's token when this store took over without that write, until an import or a merge has made up for it.
-    /// Nothing shows whose addresses were changed in what it lacks.
-    pub fn lost_write(&self) -> Result<Option<[u8; 16]>> {
-        Ok(self.fact("lost write")?.flatten())
-    }
-
-    pub fn set_lost_write(&self, token: Option<[u8; 16]>) -> Result<()> {
-        self.set_fact("lost write", &token)
     }
 
     /// Notes that the records have taken an edit.
@@ -380,6 +366,16 @@ impl Tables<'_> {
         let mut all = self.signed()?;
         all.retain(|register| !registers.contains(register));
         self.set_fact("signed", &[&all, registers].concat())
+    }
+
+    /// The successor on which this store is known to lack no write to the register before it, or has taken over.
+    pub fn succeeded_on(&self) -> Result<Option<RegisterId>> {
+        self.fact("succeeded on")
+    }
+
+    pub fn note_succeeded(&self, register: RegisterId) -> Result<()> {
+        self.note_signed(&[register])?;
+        self.set_fact("succeeded on", &register)
     }
 
     /// Oldest first.

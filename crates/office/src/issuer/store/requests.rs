@@ -311,11 +311,11 @@ impl Tables<'_> {
                         "Warning: {id} was on file under another name, so nothing of that row is kept."
                     ));
                 }
-                let objection = filed.record.objection();
-                warnings.extend(
-                    objection.map(|why| format!("Warning: send {id} no code yet, since {why}.")),
-                );
                 self.put(&filed)?;
+                warnings.extend(
+                    self.objection(&filed.record)?
+                        .map(|why| format!("Warning: send {id} no code yet, since {why}.")),
+                );
             }
             (Some(mut filed), Kind::Move) => {
                 filed.record.place(&columns, &pending.given, edit);

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
 use super::{
-    Kind, Shape, Store, Tables,
+    Kind, Loss, Shape, Store, Tables,
     seal::{Damaged, checksum},
 };
 use crate::{
@@ -38,7 +38,7 @@ pub struct Filed {
 
 /// A record as it is written, which takes far less memory.
 pub struct Encoded {
-    position: Option<usize>,
+    pub(super) position: Option<usize>,
     /// Normalised.
     pub id: Box<str>,
     has_doubt: bool,
@@ -272,7 +272,11 @@ impl Store {
                 let id = normalised(record.cell(self.columns.id)).into_bytes();
                 withheld.entry(id).or_insert(why.unwrap_or_else(|| IN_DOUBT.into()));
                 Ok(())
-            })
+            })?;
+            for (id, why) in tables.losses()?.iter().filter_map(Loss::objection) {
+                withheld.entry(id.into()).or_insert(why);
+            }
+            Ok(())
         })?;
         Ok(withheld)
     }
@@ -431,22 +435,29 @@ impl Tables<'_> {
 
     /// The first records from the position `first` on, and the page that they are on, with its own first position.
     fn next_records(&self, first: usize) -> Result<(Option<(usize, Table)>, Records)> {
-        let number = |query, bound: usize| {
-            let found = self.all(query, [bound as i64], |row| Ok(row.get::<_, Option<i64>>(0)?))?;
-            anyhow::Ok(found.into_iter().flatten().next().map(|number| number as usize))
-        };
-        let Some(next) = number("SELECT min(position) FROM members WHERE position >= ?", first)?
+        let Some(next) =
+            self.number("SELECT min(position) FROM members WHERE position >= ?", first)?
         else {
             return Ok((None, Records::new()));
         };
         if next >= self.store.shape.frozen_rows {
             return Ok((None, self.records(next, next + LATE_ROWS_AT_ONCE)?));
         }
-        let first = number("SELECT max(first) FROM page_checksums WHERE first <= ?", next)?;
-        let first = first.ok_or(Damaged)?;
-        let page = self.page(first)?;
+        let (first, page) = self.page_with(next)?;
         let records = self.records(next, first + page.rows().len())?;
         Ok((Some((first, page)), records))
+    }
+
+    /// The page that has this frozen row, with its own first position.
+    pub(super) fn page_with(&self, position: usize) -> Result<(usize, Table)> {
+        let query = "SELECT max(first) FROM page_checksums WHERE first <= ?";
+        let first = self.number(query, position)?.ok_or(Damaged)?;
+        Ok((first, self.page(first)?))
+    }
+
+    fn number(&self, query: &str, bound: usize) -> Result<Option<usize>> {
+        let found = self.all(query, [bound as i64], |row| Ok(row.get::<_, Option<i64>>(0)?))?;
+        Ok(found.into_iter().flatten().next().map(|number| number as usize))
     }
 
     pub(super) fn shape(&self) -> Result<Shape> {
@@ -472,7 +483,7 @@ impl Tables<'_> {
         Ok(self.shape()?.frozen_rows.max(after_records.unwrap_or_default()))
     }
 
-    fn records(&self, first: usize, end: usize) -> Result<Records> {
+    pub(super) fn records(&self, first: usize, end: usize) -> Result<Records> {
         let query =
             "SELECT position, record, checksum FROM members WHERE position >= ? AND position < ?";
         Ok(Records::from_iter(self.all(query, [first as i64, end as i64], placed_record)?))
@@ -545,6 +556,6 @@ impl Tables<'_> {
             shape.head.is_marked = true;
             self.set_fact("shape", &shape)?;
         }
-        Ok(())
+        self.follow_losses(records)
     }
 }

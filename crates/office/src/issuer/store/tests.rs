@@ -75,7 +75,7 @@ fn every_reader_has_each_row_once_as_it_is_now() {
     expected.extend((201..209).map(|id| format!("{id},,,")));
     expected.iter_mut().for_each(|line| line.push(','));
     let written = store.write(|tables| {
-        tables.begin_write()?;
+        tables.begin_write(&parmix_client::Issuer::new(&[1; 32]), &[])?;
         tables.set_headings(&[store.head().headings(), &["town".into()]].concat())?;
         for filed in &mut filed {
             filed.record.set(4, "Malmö", Edit(1));
@@ -234,7 +234,10 @@ fn convert_a_store_of_0_6_0(has_last_list: bool) {
     ];
     log::append(&plan.folder, &entries).unwrap();
     // The last import had caught up with the desk's mailbox for 4.
-    let list = members(6).replace("m2@members.test", "list@").replace("m4@members.test", "both@");
+    let list = members(6)
+        .replace("m2@members.test", "list@")
+        .replace("m4@members.test", "both@")
+        .replace("m6@members.test", "list@");
     fs::write(plan.folder.path(MEMBERS_FILE), list).unwrap();
     store.write(|tables| tables.set_fact("list", &list_digest(&plan, &map)?)).unwrap();
     if !has_last_list {
@@ -252,10 +255,13 @@ fn convert_a_store_of_0_6_0(has_last_list: bool) {
         (2, '3', 1, 1, '{"cells":["3","Member 3","here@","North"],"former":[],"doubt":{"conflict":[[2,"there@"]]}}'),
         (3, '4', 1, 0, '{"cells":["4","Member 4","both@","North"],"former":[[2,"m4@members.test"]],"doubt":null}'),
         (4, '5', 1, 0, '{"cells":["5","Zed","m5@members.test","North"],"former":[],"doubt":null}'),
+        (5, '6', 1, 0, '{"cells":["6","Ann Roy","list@","North"],"former":[[1,"Member 6"],[2,"m6@members.test"],[2,"desk@"]],"doubt":null}'),
         (6, '7', 1, 1, '{"cells":["7","Eve"],"former":[],"doubt":"not-added-here"}')"#,
     )
     .unwrap();
-    let imported = serde_json::to_string(&[Digest::of(b"2\0email\0list@")]).unwrap();
+    let imported =
+        serde_json::to_string(&[b"2\0email\0list@", b"6\0email\0list@"].map(|it| Digest::of(it)))
+            .unwrap();
     sql.execute("INSERT INTO facts VALUES ('cells from the list', ?)", [imported]).unwrap();
     for request in requests {
         sql.execute("INSERT INTO requests VALUES (?, ?, FALSE, ?)", request).unwrap();
@@ -279,6 +285,9 @@ fn convert_a_store_of_0_6_0(has_last_list: bool) {
     assert_eq!(after_import(&store, "4", "m4@members.test"), ("both@".into(), true));
     let record =
         |id: &str| store.find([id.as_bytes()]).unwrap().into_values().next().unwrap().record;
+    let mut renamed = record("6");
+    renamed.follow_list(store.columns(), &vec![(2, "m6@members.test".into())], Edit(1));
+    assert!(renamed.has_passed && renamed.objection().is_some());
     let (mut passed, mut late) = (record("5"), record("2"));
     passed.follow_list(
         store.columns(),
@@ -291,7 +300,9 @@ fn convert_a_store_of_0_6_0(has_last_list: bool) {
             && late.cell(2) == "list@"
             && late.objection().is_none()
     );
-    assert!(late.other_rows().iter().any(|row| row.cell(2) == "m2@members.test"));
+    assert!(
+        late.other_rows(store.columns(), None).iter().any(|row| row.cell(2) == "m2@members.test")
+    );
     late.mend(store.columns(), &vec![(2, "mended@".into())], Edit(1));
     assert!(passed.has_passed && passed.objection().is_some() && late.objection().is_some());
     let left = store.read(|tables| tables.pending()).unwrap();
@@ -323,7 +334,11 @@ fn amend(store: &Store, id: &str, mailbox: &str, doubt: Option<Doubt>) {
     let mut filed = store.find([id.as_bytes()]).unwrap().into_values().next().unwrap();
     filed.record.amend(store.columns(), &vec![(2, mailbox.into())], Edit(1));
     filed.record.doubt = doubt;
-    store.write(|tables| tables.begin_write().and(tables.put(&filed))).unwrap();
+    store
+        .write(|tables| {
+            tables.begin_write(&parmix_client::Issuer::new(&[1; 32]), &[]).and(tables.put(&filed))
+        })
+        .unwrap();
 }
 
 #[test]

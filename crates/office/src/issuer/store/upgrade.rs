@@ -13,6 +13,7 @@ use crate::{
         list::{ADDED_COLUMNS, List, NUMBER_COLUMN},
         map::Map,
         members,
+        note::Note,
         record::{Doubt, Edit, Record},
     },
     plan::Plan,
@@ -116,7 +117,7 @@ pub(super) fn draft(plan: &Plan, old: &Plan, map: &Map) -> Result<Draft> {
         tables.hold(edit)?;
         records.iter().try_for_each(|filed| tables.put(filed))?;
         // Another copy may have other amendments or another list, so only one of them may go on unmerged.
-        tables.begin_write()?;
+        tables.begin_write(map.0.issuer(), &[Note::Unknown])?;
         take_tickets(tables, &old.folder)
     })?;
 

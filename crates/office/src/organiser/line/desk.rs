@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use parmix_api::register::DeskSerial;
+use parmix_client::Error;
 use parmix_protocol::{
     SignedChange,
     register::{Register, RegisterId},
@@ -32,22 +33,26 @@ pub(super) struct DeskCopy {
     pub changes: Vec<SignedChange>,
     /// Whether the old nodes have shown that it is in charge.
     is_in_charge: bool,
+    /// The register before the successor, while its board takes writes.
+    live_parent: Option<Arc<Register>>,
 }
 
 impl DeskCopy {
     /// Holds the desk in this folder against the nodes of `parent`. It fails in a stale copy.
     pub fn check(folder: &Folder, parent: &Arc<Register>) -> Result<Self> {
         if !has_given_letters(folder)? {
-            return Ok(Self { changes: Vec::new(), is_in_charge: true });
+            return Ok(Self { changes: Vec::new(), is_in_charge: true, live_parent: None });
         }
-        let (board, visit) = (Board::of(parent)?, Visit::of(Named::Nobody, options().timeout));
-        let mut counter = Counter::for_no_round(folder, &visit)?;
-        counter.register = board.0.clone();
+        let (board, counter) = (Board::of(parent)?, counter_on(folder, parent)?);
+        let mut live_parent = None;
         let is_in_charge = block_on(async {
             let is_live = board.ask(|it| it.trouble.is_none() && it.successor.is_none()).await;
             if is_live == Said::Agreed(true) {
                 match counter.catch_up().await {
-                    Ok(()) => return Ok(true),
+                    Ok(()) => {
+                        live_parent = Some(parent.clone());
+                        return Ok(true);
+                    }
                     Err(error) if Refusal::of(&error) == Some(&Refusal::StaleCopy) => {
                         return Err(error);
                     }
@@ -69,11 +74,21 @@ impl DeskCopy {
                 verdict => Ok(verdict.is_some()),
             }
         })?;
-        Ok(Self { changes: ledger::changes(folder)?, is_in_charge })
+        Ok(Self { changes: ledger::changes(folder)?, is_in_charge, live_parent })
     }
 
-    /// Puts it in charge on a `successor` that it signs, unless that must wait.
+    /// Puts it in charge on a `successor` that it signs, unless that must wait. No other copy may then go on with the old
+    /// register, since the successor would not show what it did there.
     pub fn pass_on(&self, folder: &Folder, successor: RegisterId) -> Result<()> {
+        if let Some(parent) = &self.live_parent {
+            // A board that has stopped meanwhile takes no other copy's write either.
+            match block_on(counter_on(folder, parent)?.shut_others_out()) {
+                Err(error) if !matches!(error.downcast_ref(), Some(Error::Unavailable { .. })) => {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
         if self.is_in_charge { ledger::note_signed(folder, successor) } else { Ok(()) }
     }
 
@@ -81,6 +96,12 @@ impl DeskCopy {
     pub fn warning(&self) -> Option<&'static str> {
         (!self.is_in_charge).then_some(UNCHECKED)
     }
+}
+
+fn counter_on(folder: &Folder, register: &Arc<Register>) -> Result<Counter> {
+    let mut counter = Counter::for_no_round(folder, &Visit::of(Named::Nobody, options().timeout))?;
+    counter.register = Board::of(register)?.0;
+    Ok(counter)
 }
 
 /// Judges a copy by the servers' `answers`: each is the number of a last serial, and whether the copy knows that write. An

@@ -52,6 +52,8 @@ pub struct RegisterState {
     credentials: Credentials,
     origins: Origins,
     serials: [Serial; MAX_ISSUERS],
+    /// The token of each issuer's every serial.
+    tokens: [VectorSync<[u8; 16]>; MAX_ISSUERS],
     changes: VectorSync<Bytes>,
     changes_digest: Digest,
     has_roll: bool,
@@ -103,6 +105,7 @@ impl RegisterState {
             ),
             origins: Origins::new_sync(),
             serials: Default::default(),
+            tokens: Default::default(),
             changes: VectorSync::new_sync(),
             changes_digest: Digest::default(),
             has_roll: register.file().previous.is_none(),

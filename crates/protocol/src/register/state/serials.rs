@@ -12,6 +12,12 @@ impl RegisterState {
         self.serials.get(..self.register.file().issuing.issuers.len()).unwrap_or_default()
     }
 
+    /// The tokens of an issuer's serials in order, without the first `count`.
+    pub fn tokens_after(&self, issuer: IssuerId, count: usize) -> impl Iterator<Item = &[u8; 16]> {
+        let tokens = self.tokens.get(issuer.index());
+        (count..).map_while(move |position| tokens?.get(position))
+    }
+
     pub(super) fn raise_serial(&mut self, issuer: IssuerId, serial: Serial) -> Result<(), Invalid> {
         let latest = self.serials.get_mut(issuer.index()).ok_or(Reason::BadSignature)?;
         if serial.number > MAX_SERIAL {
@@ -19,6 +25,9 @@ impl RegisterState {
         }
         in_turn(serial.number, latest.number + 1)?;
         *latest = serial;
+        if let Some(tokens) = self.tokens.get_mut(issuer.index()) {
+            tokens.push_back_mut(serial.token);
+        }
         Ok(())
     }
 }

@@ -27,5 +27,13 @@ with Suspect() as cluster:
     astray = smtp.to("m7@members.test")
     promises(
         (not astray, f"the code went to the replaced mailbox, and counts: {astray and cluster.counts('backup', astray[0].link)}"),
-        (smtp.to("eve@members.test"), "the late member gets no code"),
+        (smtp.to("m6@members.test"), "a member whose row is not lost gets no code"),
     )
+    cluster.desk("backup", "amend", "7", "--set", "address=7 Low Street")
+    (cluster.dir / "backup/one.csv").write_text("id,email\n7,m7@members.test\n")
+    CONTROL or cluster.desk("backup", "import", "--list", "one.csv")
+    cluster.show("mail", cwd="backup")
+    promises((not smtp.to("m7@members.test"), "a new street, or a row with the replaced mailbox, has let the code go there"))
+    cluster.desk("backup", "amend", "7", "--set", "email=new7@members.test")
+    cluster.show("mail", cwd="backup")
+    promises((len(smtp.to("new7@members.test")) == 1, "the mailbox that was given again gets no code"))
