@@ -67,6 +67,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Whether a blob is stored, without touching the disk.
     fn holds(&self, blob: Blob) -> bool;
 
+    /// A number that has changed whenever a blob has ceased to be held. Without one, all are looked for again each time.
+    fn removals(&self) -> Option<u64> {
+        None
+    }
+
     /// Whether a job may begin with a blob: it is stored, or it is whole in memory and being stored.
     fn can_read(&self, blob: Blob) -> bool {
         self.holds(blob)

@@ -197,11 +197,11 @@ pub mod small {
     pub const JOBS_AT_ONCE: usize = 64;
     /// So many tracks have duties at a time, for each server. Most of a small track's time is spent waiting for blocks, so
     /// with fewer the cores would idle on slow links.
-    pub const TRACKS_PER_SERVER: usize = 32;
+    pub const TRACKS_PER_SERVER: usize = 64;
     /// A block waits for one statement for so many tracks that are under way, unless it has waited long.
     pub const TRACKS_PER_STATEMENT: usize = 4;
     /// It never waits for more statements than this.
-    pub const ENOUGH_STATEMENTS: usize = 64;
+    pub const ENOUGH_STATEMENTS: usize = 256;
     /// How often a server that lacks nothing looks whether it has lost a blob. With few batches it looks at every poll.
     pub const LOOK_FOR_LOSSES_MS: u64 = 1000;
 }

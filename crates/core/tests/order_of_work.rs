@@ -2,14 +2,21 @@
 
 #![allow(clippy::unwrap_used, reason = "this is test code")]
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+};
 
 use bytes::Bytes;
 use parmix_conformance::{Plan, Play};
 use parmix_core::{
     disk::{Disk, Note, Release},
     job::Job,
-    mixer::{Lane, Losses, Mixer},
+    mixer::{Debts, Lane, Losses, Mixer},
     peers::{Contact, EarlyOutput},
     scheduler::Queue,
     tuning::remix::PATIENCE_MS,
@@ -47,6 +54,64 @@ impl Disk for Holds {
 
     fn note_release(&self, _: Release, _: Digest) -> io::Result<()> {
         Ok(())
+    }
+}
+
+/// Holds every blob but the lost one, and counts the look-ups.
+#[derive(Default)]
+struct Counting {
+    lost: OnceLock<Blob>,
+    look_ups: AtomicUsize,
+}
+
+impl Disk for Counting {
+    fn holds(&self, blob: Blob) -> bool {
+        self.look_ups.fetch_add(1, SeqCst);
+        self.lost.get() != Some(&blob)
+    }
+
+    fn removals(&self) -> Option<u64> {
+        Some(self.lost.get().is_some().into())
+    }
+
+    fn note(&self, _: Note) -> Option<Bytes> {
+        None
+    }
+
+    fn write_note(&self, _: Note, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn read(&self, _: Blob) -> Option<Bytes> {
+        None
+    }
+
+    fn write(&self, _: Blob, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn released(&self, _: Release) -> io::Result<Option<Digest>> {
+        Ok(None)
+    }
+
+    fn note_release(&self, _: Release, _: Digest) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_server_looks_for_a_tracks_blobs_again_only_once_it_has_lost_one() {
+    let mut play = Play::new(Plan::SMALL);
+    let state = play.start_mixing().mix().state();
+    let (progress, disk, mut debts) = (state.progress(), Counting::default(), Debts::default());
+    let first = progress.record_blobs().remove(0);
+    let mut owed =
+        || (debts.owed(progress, first.holders[0], &disk), disk.look_ups.swap(0, SeqCst));
+    assert!(matches!(owed(), (none, 1..) if none.is_empty()));
+    assert_eq!(owed(), (Vec::new(), 0));
+    disk.lost.set(first.blob).unwrap();
+    for _ in 0..2 {
+        assert_eq!(owed().0, std::slice::from_ref(&first));
     }
 }
 

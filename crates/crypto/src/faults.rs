@@ -90,6 +90,24 @@ fn a_shuffle_whose_secrets_changed_in_memory_gives_no_proof() {
 }
 
 #[test]
+fn a_wrong_point_in_any_column_gives_no_proof() {
+    for column in 0..=WIDTH {
+        let (mut permuted, input) = permuted();
+        permuted.mixed.output.as_chunks_mut().0[7 * (WIDTH + 1) + column] = *G.bytes();
+        assert_eq!(permuted.prove(&input), Err(Error::Miscalculated));
+    }
+}
+
+#[test]
+fn errors_that_cancel_in_a_rows_total_pass_only_the_provers_own_check() {
+    let (mut permuted, input) = permuted();
+    permuted.mixed.output.as_chunks_mut::<32>().0.swap(1, 2);
+    let proof = permuted.prove(&input).unwrap();
+    let verdict = crate::shuffle::verify(&SLOT, &permuted.key, &input, permuted.output(), &proof);
+    assert_eq!(verdict, Err(Error::Proof));
+}
+
+#[test]
 fn no_proof_about_a_key_share_repeats_a_nonce_under_another_challenge() {
     let ((keys, share), rows, plaintexts) = (keys(), batch(3, WIDTH + 1), batch(3, WIDTH));
     let provers: [&(dyn Fn() -> crate::Result<Vec<u8>> + Sync); 3] = [

@@ -38,9 +38,7 @@ impl Element {
     /// It is decoded afresh, since its projective coordinates would give away bits of the secrets
     /// (Naccache, Smart and Stern, 2004).
     pub fn publish(point: RistrettoPoint) -> Self {
-        let mut bytes = point.compress().0;
-        taint::declassify(&mut bytes);
-        Self::decode(&bytes).expect("a point's encoding is valid")
+        Self::decode(&publish_point(point)).expect("a point's encoding is valid")
     }
 
     pub fn point(&self) -> &RistrettoPoint {
@@ -75,6 +73,13 @@ pub(crate) fn point(bytes: &Word) -> Result<RistrettoPoint> {
 
 pub(crate) fn scalar(bytes: &Word) -> Result<Scalar> {
     Scalar::from_canonical_bytes(*bytes).into_option().ok_or(Error::Proof)
+}
+
+/// The encoding of a point that was made from secrets and will be published.
+pub(crate) fn publish_point(point: RistrettoPoint) -> Word {
+    let mut bytes = point.compress().0;
+    taint::declassify(&mut bytes);
+    bytes
 }
 
 /// The encoding of a proof's response, which was made from secrets and will be published.

@@ -54,12 +54,11 @@ impl Quorum {
 
     /// Lagrange's coefficients at zero.
     pub fn coefficients(&self) -> Vec<Scalar> {
-        let coefficient = |&x: &u32| {
-            let others = || self.others(x).map(Scalar::from);
-            let below: Scalar = others().map(|other| other - Scalar::from(x)).product();
-            others().product::<Scalar>() * below.invert()
-        };
-        self.0.iter().map(coefficient).collect()
+        let others = |x| self.others(x).map(Scalar::from);
+        let below = |&x: &u32| others(x).map(|other| other - Scalar::from(x)).product();
+        let mut inverses = Vec::from_iter(self.0.iter().map(below));
+        Scalar::invert_batch_alloc(&mut inverses);
+        self.0.iter().zip(inverses).map(|(&x, it)| others(x).product::<Scalar>() * it).collect()
     }
 
     /// The value at zero, given the servers' `values` in the order of [`Quorum::new`].

@@ -17,6 +17,8 @@ const MAX_PER_SOURCE: usize = 6;
 const KEPT_PER_SOURCE: usize = 2;
 /// With this many requests open, only such pieces are asked for.
 const MAX_REQUESTS: usize = 40;
+/// Two requests for pieces as short as this count as one, since all that they cost is a round trip.
+const SHORT_BYTES: u64 = 16 << 10;
 /// The longest pause before a source is asked again for what none has.
 const LONGEST_RETRY_MS: u64 = 15_000;
 /// The first and the longest such pause of a reader that is [one of a crowd](Downloader::in_a_crowd).
@@ -121,9 +123,15 @@ struct Request {
 /// The open requests at one source.
 #[derive(Clone, Copy, Default)]
 struct Load {
-    requests: usize,
+    halves: usize,
     bytes: u64,
     is_late: bool,
+}
+
+impl Load {
+    fn requests(&self) -> usize {
+        self.halves / 2
+    }
 }
 
 /// Sources of a lower rank are asked first.
@@ -306,7 +314,7 @@ impl Downloader {
         }
         ranked.sort_by_key(|&(rank, _, source, _)| (rank, source.turn));
 
-        let on_time: usize = loads.iter().filter(|it| !it.is_late).map(|it| it.requests).sum();
+        let on_time: usize = loads.iter().filter(|it| !it.is_late).map(Load::requests).sum();
         let mut awaited = None;
         for (rank, number, source, load) in ranked {
             if awaited.is_some_and(|better| better < rank) {
@@ -317,9 +325,9 @@ impl Downloader {
                 rank.failed_ms.map(|at_ms| at_ms + job.retry_ms(&need, at_ms, self.is_in_a_crowd));
             let due_ms = late_ms.max(retry_ms).unwrap_or(0).max(need.not_before_ms);
             let has_room = if is_pressing {
-                load.requests < MAX_PER_SOURCE
+                load.requests() < MAX_PER_SOURCE
             } else {
-                load.requests < MAX_PER_SOURCE - KEPT_PER_SOURCE
+                load.requests() < MAX_PER_SOURCE - KEPT_PER_SOURCE
                     && load.bytes < source.window()
                     && on_time < MAX_REQUESTS
             };
@@ -377,7 +385,8 @@ impl Downloader {
         let mut loads = vec![Load::default(); self.sources.len()];
         for request in self.requests.values() {
             let Some(load) = loads.get_mut(request.source) else { continue };
-            load.requests += 1;
+            let is_short = request.need.len <= SHORT_BYTES && !request.need.is_urgent;
+            load.halves += if is_short { 1 } else { 2 };
             load.bytes += request.need.len;
             load.is_late |= request.is_late;
         }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, convert::Infallible, future::pending};
 
 use bytes::Bytes;
-use futures::{StreamExt, future::abortable, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::abortable, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -85,16 +85,21 @@ impl Reader {
                     None => pending().await,
                 }
             };
+            let mut first = None;
             tokio::select! {
                 biased;
-                Some((request, answer)) = answers.next() => {
-                    open.remove(&request);
-                    if let Ok(answer) = answer {
-                        self.downloader.lock().answer(request, answer, transport.now_ms());
-                    }
-                }
+                Some(answered) = answers.next() => first = Some(answered),
                 () = self.called.notified() => {}
                 () = timer => {}
+            }
+            // A poll looks at every download, so one serves all the answers that are here.
+            while let Some((request, answer)) =
+                first.take().or_else(|| answers.next().now_or_never()?)
+            {
+                open.remove(&request);
+                if let Ok(answer) = answer {
+                    self.downloader.lock().answer(request, answer, transport.now_ms());
+                }
             }
         }
     }

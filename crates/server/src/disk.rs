@@ -4,7 +4,10 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
     fs, io,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{
+        AtomicU64, AtomicUsize,
+        Ordering::{Relaxed, SeqCst},
+    },
 };
 
 use bytes::Bytes;
@@ -19,7 +22,10 @@ use parmix_system::{
     patiently,
 };
 
-use crate::timeline::DiskTime;
+use crate::{
+    short_files::{Named, ShortFiles},
+    timeline::DiskTime,
+};
 
 /// A shorter blob is read and hashed again in no time.
 const MIN_COPIED_BYTES: usize = 1 << 20;
@@ -32,21 +38,24 @@ const PAGE_CACHE_BYTES: u64 = 1 << 30;
 /// A [`Disk`] of one file for each blob, released shuffle and note.
 pub struct Files {
     blobs: PathBuf,
+    blob_files: ShortFiles,
     /// Where blobs with a wrong hash go. Nothing reads them there.
     damaged: PathBuf,
     releases: PathBuf,
+    release_files: ShortFiles,
     /// The releases that this process has written and synced.
     synced_releases: Mutex<BTreeSet<Release>>,
     journal: PathBuf,
     /// The length of each blob's file.
     held: RwLock<HashMap<Digest, u64>>,
+    /// It is raised after each removal from `held`.
+    removals: AtomicU64,
     held_at_start: HashSet<Digest>,
     /// Blobs whose last read failed. Their files stay, but they do not count as held until a read succeeds.
     unreadable: Mutex<HashSet<Blob>>,
     /// See [`Disk::take_sighting`].
     sightings: Mutex<HashSet<Blob>>,
-    /// Copies of stored blobs, newest first.
-    cache: Mutex<VecDeque<(Blob, Bytes)>>,
+    cache: Mutex<Cache>,
     cache_bytes: AtomicUsize,
     /// Blobs that jobs may read although their writes are not over.
     being_written: Mutex<HashMap<Blob, Bytes>>,
@@ -57,6 +66,29 @@ pub struct Files {
     notes: RwLock<BTreeMap<Note, Bytes>>,
 }
 
+/// Copies of stored blobs.
+#[derive(Default)]
+struct Cache {
+    copies: HashMap<Blob, Bytes>,
+    oldest_first: VecDeque<Blob>,
+    bytes: u64,
+}
+
+impl Cache {
+    fn insert(&mut self, blob: Blob, bytes: Bytes, max_bytes: u64) {
+        if self.copies.insert(blob, bytes).is_none() {
+            self.oldest_first.push_back(blob);
+            self.bytes += blob.len;
+        }
+        while self.bytes > max_bytes
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.copies.remove(&oldest);
+            self.bytes -= oldest.len;
+        }
+    }
+}
+
 impl Files {
     /// Opens the store, and deletes what a crash left half written.
     pub fn open(data_dir: &Path, journal_dir: &Path) -> io::Result<Self> {
@@ -65,6 +97,8 @@ impl Files {
             fs::create_dir_all(folder)?;
             fs::File::open(parent)?.sync_all()?;
         }
+        let blob_files = ShortFiles::open(blobs.clone())?;
+        let release_files = ShortFiles::open(releases.clone())?;
         let mut held = HashMap::new();
         for file in fs::read_dir(&blobs)? {
             let file = file?;
@@ -82,8 +116,11 @@ impl Files {
         let (journal, notes) = (journal_dir.to_owned(), RwLock::new(read_notes(journal_dir)?));
         Ok(Self {
             blobs,
+            blob_files,
             damaged: data_dir.join("damaged"),
             releases,
+            release_files,
+            removals: AtomicU64::new(0),
             synced_releases: Mutex::default(),
             journal,
             held_at_start: held.keys().copied().collect(),
@@ -126,44 +163,58 @@ impl Files {
 
     /// Keeps a copy of a blob in memory for a while, so that jobs need not read and hash it again.
     fn cache(&self, blob: Blob, bytes: Bytes) {
-        let (mut cache, mut total) = (self.cache.lock(), 0);
-        cache.push_front((blob, bytes));
-        cache.retain(|(blob, _)| {
-            total += blob.len;
-            total <= self.cache_bytes.load(Relaxed) as u64
-        });
+        self.cache.lock().insert(blob, bytes, self.cache_bytes.load(Relaxed) as u64);
     }
 
     /// The copy in memory of a blob that is held. Its hash was checked, or computed from it.
     pub(crate) fn cached(&self, blob: Blob) -> Option<Bytes> {
-        let cached = self.cache.lock().iter().find(|(it, _)| *it == blob).cloned();
-        cached.map(|(_, bytes)| bytes).filter(|_| self.holds(blob))
+        let cached = self.cache.lock().copies.get(&blob).cloned();
+        cached.filter(|_| self.holds(blob))
     }
 
-    /// As [`Disk::write`], with no copy in memory.
-    pub(crate) fn store(&self, blob: Blob, bytes: &[u8]) -> io::Result<()> {
-        if !self.holds(blob) {
-            self.make_way_in_page_cache(blob);
-            timed_write(&self.path(blob.digest), bytes).map_err(within(&self.blobs))?;
-            self.held.write().insert(blob.digest, blob.len);
+    /// Whether the round has had so many short blobs that those are best fetched and stored several at a time.
+    pub(crate) fn has_many_short_blobs(&self) -> bool {
+        self.blob_files.are_many()
+    }
+
+    /// Makes each blob's own file last, for those who read the folder without opening it as a store.
+    pub(crate) fn settle(&self) -> io::Result<()> {
+        self.blob_files.settle().map_err(within(&self.blobs))
+    }
+
+    /// As [`Disk::write`] of each, with no copy in memory.
+    pub(crate) fn store(&self, blobs: &[(Blob, impl AsRef<[u8]>)]) -> io::Result<()> {
+        let new = Vec::from_iter(blobs.iter().filter(|(blob, _)| !self.holds(*blob)));
+        if new.is_empty() {
+            return Ok(());
+        }
+        new.iter().for_each(|(blob, _)| self.make_way_in_page_cache(*blob));
+        let named = new.iter().map(|(blob, bytes)| (blob.digest.to_string(), bytes.as_ref()));
+        timed_write(&self.blob_files, &Vec::from_iter(named)).map_err(within(&self.blobs))?;
+        let mut held = self.held.write();
+        for (blob, _) in new {
+            if held.insert(blob.digest, blob.len).is_some_and(|len| len != blob.len) {
+                self.removals.fetch_add(1, SeqCst);
+            }
         }
         Ok(())
     }
 
-    /// Stores a blob that jobs wait for. If it is long, they can read it from the moment that `is_readable` is called.
+    /// Stores blobs that jobs wait for. They can read a long one from the moment that `is_readable` is called.
     pub(crate) fn store_for_jobs(
         &self,
-        blob: Blob,
-        bytes: Bytes,
-        is_readable: impl FnOnce(),
+        blobs: &[(Blob, Bytes)],
+        mut is_readable: impl FnMut(),
     ) -> io::Result<()> {
-        self.cache(blob, bytes.clone());
-        if bytes.len() >= MIN_COPIED_BYTES {
-            self.being_written.lock().insert(blob, bytes.clone());
-            is_readable();
+        for (blob, bytes) in blobs {
+            self.cache(*blob, bytes.clone());
+            if bytes.len() >= MIN_COPIED_BYTES {
+                self.being_written.lock().insert(*blob, bytes.clone());
+                is_readable();
+            }
         }
-        let outcome = self.store(blob, &bytes);
-        self.being_written.lock().remove(&blob);
+        let outcome = self.store(blobs);
+        blobs.iter().for_each(|(blob, _)| _ = self.being_written.lock().remove(blob));
         self.written.notify_all();
         outcome
     }
@@ -210,8 +261,9 @@ impl Files {
 
     /// Deletes these blobs, and empties the cache.
     pub fn discard(&self, unwanted: &HashSet<Digest>) {
-        self.cache.lock().clear();
+        *self.cache.lock() = Cache::default();
         let unwanted = Vec::from_iter(self.held.write().extract_if(|it, _| unwanted.contains(it)));
+        self.removals.fetch_add(1, SeqCst);
         for (digest, _) in unwanted {
             // A file that stays is only wasted space.
             let _ = fs::remove_file(self.path(digest));
@@ -259,6 +311,7 @@ impl Files {
             Err(error) => {
                 tracing::warn!(blob = %blob.digest, %error, "cannot read a blob; trying again, and asking peers");
                 self.held.write().remove(&blob.digest);
+                self.removals.fetch_add(1, SeqCst);
                 self.unreadable.lock().insert(blob);
             }
         }
@@ -271,6 +324,7 @@ impl Files {
         // The lock keeps a new copy from being stored, and then moved, between these two steps.
         let mut held = self.held.write();
         held.remove(&digest);
+        self.removals.fetch_add(1, SeqCst);
         // A file that cannot be moved is replaced by the next write.
         let _ = fs::create_dir_all(&self.damaged).and_then(|()| fs::rename(self.path(digest), &to));
         drop(held);
@@ -278,16 +332,24 @@ impl Files {
     }
 
     fn release_path(&self, release: Release) -> PathBuf {
-        self.releases.join(match release {
-            Release::Output(batch, step) => format!("batch-{batch}-step-{step}-output"),
-            Release::Offer(batch, step) => format!("batch-{batch}-step-{step}"),
-        })
+        self.releases.join(release_name(release))
+    }
+}
+
+fn release_name(release: Release) -> String {
+    match release {
+        Release::Output(batch, step) => format!("batch-{batch}-step-{step}-output"),
+        Release::Offer(batch, step) => format!("batch-{batch}-step-{step}"),
     }
 }
 
 impl Disk for Files {
     fn holds(&self, blob: Blob) -> bool {
         self.held.read().get(&blob.digest) == Some(&blob.len)
+    }
+
+    fn removals(&self) -> Option<u64> {
+        Some(self.removals.load(SeqCst))
     }
 
     fn can_read(&self, blob: Blob) -> bool {
@@ -320,7 +382,7 @@ impl Disk for Files {
         if worth_caching.contains(&bytes.len()) && !self.holds(blob) {
             self.cache(blob, Bytes::copy_from_slice(bytes));
         }
-        self.store(blob, bytes)
+        self.store(&[(blob, bytes)])
     }
 
     fn hints(&self) -> Option<&dyn HintStore> {
@@ -347,7 +409,7 @@ impl Disk for Files {
     }
 
     fn note_release(&self, release: Release, digest: Digest) -> io::Result<()> {
-        timed_write(&self.release_path(release), digest.to_string().as_bytes())
+        timed_write(&self.release_files, &[(release_name(release), digest.to_string().as_bytes())])
             .map_err(within(&self.releases))?;
         self.synced_releases.lock().insert(release);
         Ok(())
@@ -364,8 +426,8 @@ impl Disk for Files {
     }
 }
 
-fn timed_write(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    DiskTime::count(|time| &mut time.write, || write_durably(path, bytes))
+fn timed_write(folder: &ShortFiles, files: &[Named]) -> io::Result<()> {
+    DiskTime::count(|time| &mut time.write, || folder.write(files))
 }
 
 fn hash_file(path: &Path) -> io::Result<Digest> {
@@ -426,7 +488,7 @@ mod tests {
             let blob = Blob::of(&bytes);
             std::thread::scope(|scope| {
                 let mut check = None;
-                let outcome = files.store_for_jobs(blob, bytes.clone(), || {
+                let outcome = files.store_for_jobs(&[(blob, bytes.clone())], || {
                     assert!(files.can_read(blob) && !files.holds(blob));
                     assert_eq!(files.read(blob), Some(bytes.clone()));
                     check = Some(scope.spawn(|| files.holds_after_writing(blob)));

@@ -28,6 +28,7 @@ mod life;
 mod log_writer;
 mod node;
 mod peers;
+mod short_files;
 mod threads;
 mod time_source;
 mod timeline;

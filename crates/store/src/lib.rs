@@ -22,6 +22,6 @@ mod sorted;
 pub use alarm::Alarm;
 pub use hints::HintFile;
 pub use inputs::{DiskInputs, Inventory};
-pub use page_cache::uncache;
+pub use page_cache::{sync_file_system, uncache};
 pub use recheck::Recheck;
 pub use roll::DiskRoll;

@@ -1,6 +1,6 @@
-//! Advice to the system about its cache of files.
+//! The system's cache of files.
 
-use std::path::Path;
+use std::{io, path::Path};
 
 /// Frees the cached pages of a file that are already on the disk. It is only advice, so it cannot fail.
 #[cfg(target_os = "linux")]
@@ -13,3 +13,15 @@ pub fn uncache(path: &Path) {
 /// Only Linux takes the advice.
 #[cfg(not(target_os = "linux"))]
 pub fn uncache(_path: &Path) {}
+
+/// Syncs every file on the file system that holds `dir`. For thousands of short files that is far quicker than syncing each.
+#[cfg(target_os = "linux")]
+pub fn sync_file_system(dir: &Path) -> io::Result<()> {
+    Ok(rustix::fs::syncfs(std::fs::File::open(dir)?)?)
+}
+
+/// Only Linux can wait for that.
+#[cfg(not(target_os = "linux"))]
+pub fn sync_file_system(_dir: &Path) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}

@@ -25,7 +25,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use parmix_protocol::{
-    Blob, Held, Progress, Roll, Stage, State,
+    Blob, Held, Mix, Progress, Roll, Stage, State,
     chain::{Block, Extent, Finality, NodeId, read_page},
     result::RoundResult,
 };
@@ -454,21 +454,26 @@ impl EarlyVerdict {
 struct Count<'a> {
     tell: &'a (dyn Fn(Fetched<'_>) + Sync),
     blobs: Mutex<HashSet<Blob>>,
+    /// The mix whose blobs are all among those.
+    counted: Mutex<Option<Mix>>,
     bytes: [AtomicU64; 2],
     proofs: [AtomicU64; 2],
 }
 
 impl<'a> Count<'a> {
     fn new(tell: &'a (dyn Fn(Fetched<'_>) + Sync)) -> Self {
-        let (blobs, bytes, proofs) = Default::default();
-        Self { tell, blobs, bytes, proofs }
+        let (blobs, counted, bytes, proofs) = Default::default();
+        Self { tell, blobs, counted, bytes, proofs }
     }
 
     fn board(&self, writer: &Writer<impl Replay>) {
         let progress: &Progress = writer.progress();
         let ([_, bytes], [_, proofs], mut known) = (&self.bytes, &self.proofs, self.blobs.lock());
-        let new = progress.record_blobs().into_iter().filter(|held| known.insert(held.blob));
-        bytes.fetch_add(new.map(|held| held.blob.len).sum(), Relaxed);
+        let earlier = std::mem::replace(&mut *self.counted.lock(), progress.mix().cloned());
+        let offers = progress.recorded_since(earlier.as_ref());
+        let new =
+            offers.iter().flat_map(|it| &it.offer().blobs).filter(|&&blob| known.insert(blob));
+        bytes.fetch_add(new.map(|blob| blob.len).sum(), Relaxed);
         proofs.store(progress.recorded().len() as u64, Relaxed);
         let (height, stage, inputs) = (writer.tip().height, progress.stage(), progress.inputs());
         (self.tell)(Fetched::Blocks { height, stage, inputs });

@@ -35,7 +35,7 @@ use parmix_protocol::{
 };
 pub use pool::Quotas;
 pub(crate) use proposing::FromRegister;
-use statements::StatementPool;
+use statements::{StatementPool, Trial};
 pub use tick::Pace;
 use tried::Tried;
 pub use view::LedgerView;
@@ -190,8 +190,16 @@ impl Ledger {
 
     /// Keeps an authentic statement for a block, if it is or may become valid.
     pub(crate) fn pool_statement(&self, signed: Signed<Statement>, from_author: bool) {
+        self.pool_statements([(signed, from_author)]);
+    }
+
+    /// The same for several, each with whether its author sent it.
+    pub(crate) fn pool_statements(&self, all: impl IntoIterator<Item = (Signed<Statement>, bool)>) {
         let state = self.state.read();
-        self.statements.lock().insert(&state, signed, from_author);
+        let mut trial = Trial::on(&state);
+        for (signed, from_author) in all {
+            self.statements.lock().insert_after(&mut trial, signed, from_author);
+        }
     }
 
     /// Applies the next final block. An honest server in its quorum has authenticated its entries, unless

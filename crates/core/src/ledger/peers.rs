@@ -24,9 +24,8 @@ impl Ledger {
             Vec::from_iter(all.iter().filter(|signed| !pool.contains(signed)))
         };
         let are_authentic = Signed::are_authentic(&new, &self.round);
-        for signed in new.into_iter().filter(|_| are_authentic) {
-            self.pool_statement(signed.clone(), from == signed.server.into());
-        }
+        let authentic = new.into_iter().filter(|_| are_authentic);
+        self.pool_statements(authentic.map(|it| (it.clone(), from == it.server.into())));
         are_authentic
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{
-    CONSENT_LIFE_MS, Draft, Entry, Invalid, Offer, Signed, State, Statement, Task,
+    CONSENT_LIFE_MS, Draft, Entry, Invalid, Offer, Progress, Signed, State, Statement, Task,
 };
 
 use super::sightings::Sightings;
@@ -33,12 +33,25 @@ pub(super) struct Waiting {
 pub(super) struct StatementPool {
     queues: BTreeMap<ServerId, Vec<Waiting>>,
     pub(super) sightings: Sightings,
+    /// The final state at the last review.
+    reviewed: Option<Progress>,
 }
 
 impl StatementPool {
     /// Pools a statement. One that is not valid yet is kept only if its author sent it, since anyone can replay
     /// what a server once signed.
     pub(super) fn insert(&mut self, state: &State, signed: Signed<Statement>, from_author: bool) {
+        self.insert_after(&mut Trial::on(state), signed, from_author);
+    }
+
+    /// The same, for one of several that share a `trial`.
+    pub(super) fn insert_after(
+        &mut self,
+        trial: &mut Trial,
+        signed: Signed<Statement>,
+        from_author: bool,
+    ) {
+        let state = trial.state;
         self.sightings.note(state.progress(), &signed);
         let (queue, bytes) = (self.queues.entry(signed.server).or_default(), signed.to_entry());
         let used: usize = queue.iter().map(|waiting| waiting.bytes.len()).sum();
@@ -51,7 +64,7 @@ impl StatementPool {
         let name = (bytes.len() >= MIN_NAMED_BYTES).then(|| Digest::of(&bytes));
         let mut waiting =
             Waiting { entry, bytes, name, since_height: state.height(), valid: false };
-        if waiting.review(state, &mut None) && (waiting.valid || from_author) {
+        if waiting.review(trial) && (waiting.valid || from_author) {
             queue.push(waiting);
         }
     }
@@ -65,7 +78,12 @@ impl StatementPool {
 
     /// Drops what a new final block has made obsolete.
     pub(super) fn review(&mut self, state: &State) {
-        let mut blank = None;
+        let before = self.reviewed.replace(state.progress().clone());
+        let stands = |waiting: &Waiting| {
+            waiting.valid
+                && before.as_ref().is_some_and(|it| waiting.fares_alike(it, state.progress()))
+        };
+        let mut trial = Trial::on(state);
         for queue in self.queues.values_mut() {
             // An offer that came before its input was final here could not be noted then.
             for waiting in queue.iter().filter(|waiting| !waiting.valid) {
@@ -73,7 +91,7 @@ impl StatementPool {
                     self.sightings.note(state.progress(), signed);
                 }
             }
-            queue.retain_mut(|waiting| waiting.review(state, &mut blank));
+            queue.retain_mut(|waiting| stands(waiting) || waiting.review(&mut trial));
         }
     }
 
@@ -135,20 +153,54 @@ pub(super) fn has_lapsed(entry: &Entry, life_ms: u64, now_ms: u64) -> bool {
     remix.earliest_ms().abs_diff(now_ms) > life_ms
 }
 
-impl Waiting {
-    /// Checks the statement against `state` again, and returns whether it is worth keeping.
-    ///
-    /// A draft is slow to make in a round of many tracks, so one that a refusal has left `blank` serves again.
-    fn review<'a>(&mut self, state: &'a State, blank: &mut Option<Draft<'a>>) -> bool {
-        // Judge the statement as part of a new block: a remix is not valid in the block that ends the round.
-        let mut draft = blank.take().unwrap_or_else(|| {
-            let mut draft = state.draft();
-            draft.begin_block(0);
-            draft
+/// Tries statements on the final state, each as if it were the only one.
+///
+/// A draft is slow to make in a round of many tracks. So one serves again until it differs in what bears on a statement.
+pub(super) struct Trial<'a> {
+    state: &'a State,
+    /// With whether it has taken any statement.
+    draft: Option<(Draft<'a>, bool)>,
+}
+
+impl<'a> Trial<'a> {
+    pub(super) fn on(state: &'a State) -> Self {
+        Self { state, draft: None }
+    }
+
+    fn judge(&mut self, waiting: &Waiting) -> Result<(), Invalid> {
+        self.draft.take_if(|(draft, is_changed)| {
+            *is_changed && !waiting.fares_alike(draft.progress(), self.state.progress())
         });
-        let verdict = draft.apply(&self.entry);
+        let (draft, is_changed) = self.draft.get_or_insert_with(|| {
+            // Judge the statement as part of a new block: a remix is not valid in the block that ends the round.
+            let mut draft = self.state.draft();
+            draft.begin_block(0);
+            (draft, false)
+        });
+        draft.apply(&waiting.entry).inspect(|()| *is_changed = true)
+    }
+}
+
+impl Waiting {
+    /// Whether it is sure to be valid in both states or in neither: it is an offer or a verdict, and they share its track.
+    fn fares_alike(&self, one: &Progress, other: &Progress) -> bool {
+        let Entry::Statement(signed) = &self.entry else { return false };
+        let batch = match &signed.body {
+            Statement::Offer(offer) => offer.task.batch(),
+            Statement::Vouch { id, .. } | Statement::Accuse { id, .. } => id.task.batch(),
+            _ => return false,
+        };
+        let bearing = |progress: &Progress| {
+            let track = std::ptr::from_ref(progress.mix()?.attempt_of(batch)?);
+            Some((track, progress.ending().is_some(), progress.blamed().len()))
+        };
+        bearing(one).is_some() && bearing(one) == bearing(other)
+    }
+
+    /// Checks the statement against the final state again, and returns whether it is worth keeping.
+    fn review(&mut self, trial: &mut Trial) -> bool {
+        let (verdict, state) = (trial.judge(self), trial.state);
         self.valid = verdict.is_ok();
-        *blank = verdict.is_err().then_some(draft);
         match verdict {
             Ok(()) => true,
             Err(Invalid::OutOfTurn | Invalid::NotDue(_) | Invalid::UnknownOffer(_)) => {

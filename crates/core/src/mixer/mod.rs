@@ -29,7 +29,7 @@ pub use losses::Losses;
 use parmix_crypto::{BatchId, ServerId};
 use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Statement, Task};
 use repair::Repair;
-pub use repair::owed;
+pub use repair::{Debts, owed};
 
 use crate::{
     disk::Disk,
@@ -82,6 +82,7 @@ pub struct Mixer {
     next_speed_ms: u64,
     /// Since when this server has known that it lacks blobs which it signed for.
     lacking_since_ms: Option<u64>,
+    debts: Debts,
     /// When it last looked for such blobs and lacked none.
     whole_at_ms: Option<u64>,
     /// When it first held a vouch back, so that the author of a false output would be named.
@@ -117,6 +118,7 @@ impl Mixer {
             polled_ms: 0,
             next_speed_ms: 0,
             lacking_since_ms: None,
+            debts: Debts::default(),
             whole_at_ms: None,
             held_vouches_ms: None,
             fetching: Vec::new(),
@@ -287,7 +289,7 @@ impl Mixer {
         {
             return Default::default();
         }
-        let repair = Repair::new(progress, self.me, self.disk.as_ref());
+        let repair = Repair::new(progress, self.me, self.disk.as_ref(), &mut self.debts);
         if repair.as_ref().is_none_or(|repair| repair.fetch.is_empty()) {
             self.lacking_since_ms = None;
         } else {

@@ -9,10 +9,32 @@ use crate::disk::Disk;
 
 /// The blobs of the record that `me` signed for and does not hold. It is not ready until there are none.
 pub fn owed(progress: &Progress, me: ServerId, disk: &dyn Disk) -> Vec<Held> {
-    let signed_for = progress.recorded().into_iter().filter(|offered| offered.judged_by(me));
-    let incomplete =
-        signed_for.filter(|offered| !offered.offer().blobs.iter().all(|&blob| disk.holds(blob)));
-    incomplete.flat_map(Offered::held).filter(|held| !disk.holds(held.blob)).collect()
+    Debts::default().owed(progress, me, disk)
+}
+
+/// Finds what is [`owed`] again and again, without reading through the whole record each time.
+#[derive(Default)]
+pub struct Debts {
+    /// The mix and the disk's [removals](Disk::removals) at the last look, if nothing was owed then.
+    cleared: Option<(Mix, u64)>,
+}
+
+impl Debts {
+    /// As [`owed`].
+    pub fn owed(&mut self, progress: &Progress, me: ServerId, disk: &dyn Disk) -> Vec<Held> {
+        // This is read first, so that a blob which goes during the look is found by the next.
+        let removals = disk.removals();
+        let cleared = self.cleared.take().filter(|(_, then)| Some(*then) == removals);
+        let recorded = progress.recorded_since(cleared.as_ref().map(|(mix, _)| mix));
+        let signed_for = recorded.into_iter().filter(|offered| offered.judged_by(me));
+        let incomplete = signed_for
+            .filter(|offered| !offered.offer().blobs.iter().all(|&blob| disk.holds(blob)));
+        let owed = Vec::from_iter(
+            incomplete.flat_map(Offered::held).filter(|held| !disk.holds(held.blob)),
+        );
+        self.cleared = progress.recorded_mix().filter(|_| owed.is_empty()).cloned().zip(removals);
+        owed
+    }
 }
 
 /// What a server should do about its losses now.
@@ -28,8 +50,13 @@ pub(super) struct Repair<'a> {
 impl<'a> Repair<'a> {
     /// Starts the plan with the blobs of the record that this server lacks. It also fetches each output that it
     /// gave a share of: if no peer serves that output, its share is needed again.
-    pub(super) fn new(progress: &'a Progress, me: ServerId, disk: &'a dyn Disk) -> Option<Self> {
-        let fetch = owed(progress, me, disk);
+    pub(super) fn new(
+        progress: &'a Progress,
+        me: ServerId,
+        disk: &'a dyn Disk,
+        debts: &mut Debts,
+    ) -> Option<Self> {
+        let fetch = debts.owed(progress, me, disk);
         let mut repair = Self { me, mix: progress.mix()?, disk, fetch, redo: Vec::new() };
         let not_owed = repair.lacking_outputs().filter(|(output, _)| !output.judged_by(me));
         let wanted: Vec<_> = not_owed.flat_map(|(output, _)| output.held()).collect();

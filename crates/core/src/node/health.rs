@@ -7,7 +7,6 @@ use super::{Core, Now};
 use crate::{
     closing::{Missing, SealWait},
     fork,
-    mixer::owed,
     tuning::presence::BOARD_STALLED_MS,
 };
 
@@ -75,7 +74,7 @@ impl Core {
         // A node that has seen the round end has missed nothing, and has no deadline left to keep.
         let is_running = progress.ending().is_none();
         let owed_blobs = match progress.round().as_server(me) {
-            Some(server) => owed(&progress, server, self.disk.as_ref()),
+            Some(server) => self.debts.lock().owed(&progress, server, self.disk.as_ref()),
             None => Vec::new(),
         };
         let (missing_blobs, gave_up) = {

@@ -39,7 +39,7 @@ use crate::{
     fork,
     job::{Job, JobError, Outcome},
     ledger::{Admission, Given, Ledger, LedgerView, Pace},
-    mixer::{Losses, Mixer},
+    mixer::{Debts, Losses, Mixer},
     peers::{Contact, Peers},
 };
 
@@ -76,6 +76,7 @@ pub struct Core {
     clocks: Mutex<ClockCheck>,
     notices: Mutex<Notices>,
     assurances: Mutex<Assurances>,
+    debts: Mutex<Debts>,
     mixer: Option<Mutex<Mixer>>,
 }
 
@@ -104,6 +105,7 @@ impl Core {
             peers: Mutex::new(Peers::new(round, me)),
             notices: Mutex::default(),
             assurances: Mutex::default(),
+            debts: Mutex::default(),
             mixer,
         })
     }

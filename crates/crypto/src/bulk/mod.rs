@@ -78,6 +78,16 @@ pub(crate) fn column_sums(rows: Rows, weights: &[Scalar]) -> Result<Vec<Ristrett
     sums_of_parts(rows.len(), rows.columns(), weights, |j, part| rows.decode_padded(j, part))
 }
 
+/// The total of the [`column_sums`], for the price of one: each row's points are added up first.
+pub(crate) fn total_of_columns(rows: Rows, weights: &[Scalar]) -> Result<RistrettoPoint> {
+    let ones = vec![Scalar::ONE; rows.columns()];
+    let sums = sums_of_parts(rows.len(), 1, weights, |_, part| {
+        let columns = (0..rows.columns()).map(|j| rows.decode_padded(j, part.clone()));
+        Ok(Backend::get().combine_decoded(&ones, &columns.collect::<Result<Vec<_>>>()?))
+    })?;
+    Ok(sums.iter().sum())
+}
+
 /// The [`column_sums`] in which row `j` of block `k` has the weight `factors[k]·weights[j]`. A block has a row for
 /// each weight, but the last may be short.
 pub(crate) fn block_sums(

@@ -345,9 +345,7 @@ impl Judge {
 
     /// An honest node says that this offer is accepted.
     pub fn reported_accepted(&mut self, id: OfferId, digest: Digest) {
-        // The board of a round that has not ended may be behind that node's.
-        let is_whole = self.shuffles.is_mixed();
-        self.shuffles.reported(id, digest, is_whole, &mut self.found);
+        self.shuffles.reported(id, digest, &mut self.found);
     }
 
     /// The record, or an honest node, says that `server` lied.

@@ -307,18 +307,13 @@ impl Shuffles {
     }
 
     /// Checks an honest node's word that a shuffle is accepted, against other nodes and the board.
-    pub(super) fn reported(
-        &mut self,
-        id: OfferId,
-        digest: Digest,
-        has_board: bool,
-        found: &mut Findings,
-    ) {
+    pub(super) fn reported(&mut self, id: OfferId, digest: Digest, found: &mut Findings) {
         let Some(slot) = slot(id.task) else { return };
         let nodes_agree = *self.reported.entry(slot).or_insert((id, digest)) == (id, digest);
         let board_agrees = match self.accepted.get(&slot) {
             Some(seen) => *seen == id && self.offers.get(&id).is_some_and(|it| it.digest == digest),
-            None => !has_board,
+            // The board of a round that has not ended may be behind that node's.
+            None => !self.is_mixed(),
         };
         found.note_if(!nodes_agree || !board_agrees, 4, "an accepted step was done again", id);
     }

@@ -151,13 +151,18 @@ async fn carry_out_plans(liar: Arc<Liar>, node: Arc<Node>) {
 
 async fn intercept(
     State((liars, node)): State<(Arc<Liars>, Arc<Node>)>,
-    request: Request,
+    mut request: Request,
     honest: Next,
 ) -> Response {
     let liar = liars.lock().get(&node.round().id().0).cloned();
     let Some(liar) = liar else { return honest.run(request).await };
     if liar.is_silent() {
         return pending().await;
+    }
+    // Like a node of an earlier release, it gives one blob at a time. So its excuses cover each.
+    if let Some(Ok(for_one)) = request.uri().to_string().split_once("&more=").map(|it| it.0.parse())
+    {
+        *request.uri_mut() = for_one;
     }
     let path = request.uri().path();
     if let Some(blob) = path.split_once("/blobs/").and_then(|(_, name)| name.parse().ok()) {

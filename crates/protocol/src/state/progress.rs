@@ -113,7 +113,7 @@ pub struct Progress {
     withdrawn: Arc<BTreeSet<Candidate>>,
     credentials: Credentials,
     inputs: u32,
-    turnout: Vec<Turnout>,
+    turnout: Arc<[Turnout]>,
     early_seal: Option<EarlySeal>,
     seal: Option<Seal>,
     speeds: Speeds,
@@ -135,7 +135,7 @@ impl Progress {
     pub(super) fn new(round: Arc<Round>) -> Self {
         Self {
             credentials: Credentials::new(&round),
-            turnout: vec![Turnout::default(); round.constituencies().count()],
+            turnout: vec![Turnout::default(); round.constituencies().count()].into(),
             times: round.manifest().times,
             opening: None,
             close_place: None,
@@ -463,7 +463,9 @@ impl Progress {
         self.credentials.count_input(submission);
         let member = submission.member();
         let constituency = self.round.constituencies().of(member);
-        if let Some(turnout) = constituency.and_then(|id| self.turnout.get_mut(id.index())) {
+        if let Some(turnout) =
+            constituency.and_then(|id| Arc::make_mut(&mut self.turnout).get_mut(id.index()))
+        {
             turnout.inputs += 1;
             if submission.is_by_proxy() {
                 turnout.by_proxy += 1;

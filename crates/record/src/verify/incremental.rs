@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use parmix_protocol::{
-    Blob, Entry, Invalid, OfferId, Offered, Progress, Reason, Roll, Round, State, Track,
+    Blob, Entry, Invalid, Mix, OfferId, Offered, Progress, Reason, Roll, Round, State, Track,
     chain::Block, result::RoundResult,
 };
 use tokio::sync::watch;
@@ -34,6 +34,8 @@ pub struct Verifier {
     state: State,
     pub(crate) share: Share,
     handed_out: BTreeSet<OfferId>,
+    /// The mix when checks were last handed out, and whether those were only for the answers.
+    looked_at: Option<(Arc<Mix>, bool)>,
     /// The first forged entry found. `state` is then ahead of what was checked, so this verifier must never
     /// succeed.
     forgery: Option<Flaw>,
@@ -57,7 +59,16 @@ impl Verifier {
     pub fn of_share(state: State, roll: Roll, share: Share) -> Self {
         assert_eq!(state.height(), 0, "blocks that were applied before would go unchecked");
         let (handed_out, forgery, with_helpers, early_is_dropped) = Default::default();
-        Self { roll, state, share, handed_out, forgery, with_helpers, early_is_dropped }
+        Self {
+            roll,
+            state,
+            share,
+            handed_out,
+            looked_at: None,
+            forgery,
+            with_helpers,
+            early_is_dropped,
+        }
     }
 
     /// After the last block of `folder`, checks that a record ends there, and that the folder holds just that.
@@ -126,9 +137,11 @@ impl Verifier {
         self.early_is_dropped.send_replace(progress.dropped_mix().is_some());
         let Some(mix) = progress.mix().cloned().map(Arc::new) else { return Vec::new() };
         let mut checks = Vec::new();
-        for id in
-            progress.recorded().into_iter().map(Offered::id).filter(|&id| self.share.has_offer(id))
-        {
+        let before = self.looked_at.replace((mix.clone(), answers_only));
+        let earlier =
+            before.as_ref().filter(|(_, was_for_answers)| answers_only || !was_for_answers);
+        let recorded = progress.recorded_since(earlier.map(|(mix, _)| mix.as_ref()));
+        for id in recorded.into_iter().map(Offered::id).filter(|&id| self.share.has_offer(id)) {
             let is_comment = mix.track_of(id.task.batch()).name() == Track::Comments;
             if !(answers_only && is_comment) && self.handed_out.insert(id) {
                 checks.push(Check::new(

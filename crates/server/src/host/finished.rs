@@ -253,7 +253,10 @@ impl Finished {
             if is_noted {
                 return Ok(());
             }
-            block_in_place(|| OwnCopy::of(&node).write(&self.folder))
+            block_in_place(|| {
+                let copy = OwnCopy::of(&node);
+                node.files.settle().and_then(|()| copy.write(&self.folder))
+            })
         };
         let needed = async {
             let completed = timeout(least_stay * COPYING_STAYS, complete).await;

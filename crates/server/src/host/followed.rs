@@ -157,11 +157,10 @@ impl Followed {
             make_way(self.budget, &self.files, &after);
         }
         let _within = self.span.enter();
-        for entry in entries {
-            if let Entry::Statement(signed) = entry {
-                self.events.saw(signed);
-            }
-        }
+        self.events.saw(entries.iter().filter_map(|entry| match entry {
+            Entry::Statement(signed) => Some(signed),
+            _ => None,
+        }));
         self.events.changed(&before, &after);
         Ok(())
     }

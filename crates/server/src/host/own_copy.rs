@@ -8,7 +8,7 @@ use parmix_crypto::Digest;
 use parmix_system::durable::write_durably;
 use serde::{Deserialize, Serialize};
 
-use crate::{folder::RoundFolder, node::Node};
+use crate::{folder::RoundFolder, node::Node, short_files};
 
 /// It is written once the node holds all that it signed for, and has done what its settings ask and its disk allows.
 #[derive(Serialize, Deserialize)]
@@ -55,6 +55,8 @@ impl OwnCopy {
             fs::metadata(dir.join(digest.to_string())).is_ok_and(|file| file.len() == len)
         };
         match &self.lens {
+            // After a power cut, some files are right only once the store has read its log.
+            _ if dir.join(short_files::LOG).exists() => false,
             Some(lens) => lens.iter().all(is_there),
             // A bare count of a partial copy does not show that it has what the server signed for.
             None if self.verdict == Verdict::Partial => false,

@@ -42,7 +42,7 @@ use super::{
     parts::{Part, Parts, result_content},
     range::Wanted,
 };
-use crate::{Node, node::Published};
+use crate::{Node, node::Published, short_files::MAX_SHORT_BYTES};
 
 const MAX_PER_ADDRESS: usize = 16;
 const PAGE_BYTES: usize = 4 << 20;
@@ -461,9 +461,26 @@ pub(super) async fn blob(
     if let Some(unchanged) = version.unchanged(&reader) {
         return Ok(unchanged);
     }
+    if let Some(bytes) = one_of_many(node, held.blob).await {
+        await_turn(&api, held.task, held.blob.len).await;
+        let content = |Range { start, end }| bytes.slice(start as usize..end as usize).into();
+        return Ok(version.label(wanted.answer(held.blob.len, content)));
+    }
     let (file, _) = api.record.open_for_public(node, &held, FETCH_WAIT).await?;
     let content = |range| holding(permit, blob_content(api.clone(), held.task, file, range));
     Ok(version.label(wanted.answer(held.blob.len, content)))
+}
+
+/// A sound copy of a blob, if it is one of thousands of short ones. Reading it whole costs less than opening it for streaming.
+async fn one_of_many(node: &Node, blob: Blob) -> Option<Bytes> {
+    if blob.len > MAX_SHORT_BYTES as u64 || !node.files.has_many_short_blobs() {
+        return None;
+    }
+    let files = node.files.clone();
+    match files.cached(blob) {
+        None => spawn_blocking(move || files.read(blob)).await.ok()?,
+        cached => cached,
+    }
 }
 
 /// The hashes that prove the pieces of a blob, if it is longer than 2 MiB.
@@ -501,10 +518,7 @@ fn blob_content(
     try_stream! {
         for offset in range.clone().step_by(CHUNK_BYTES as usize) {
             let (file, len) = (file.clone(), CHUNK_BYTES.min(range.end - offset));
-            api.note_download();
-            while !may_send(&api.node, task, len) {
-                tokio::time::sleep(PACING_TICK).await;
-            }
+            await_turn(&api, task, len).await;
             let mut chunk = vec![0; len as usize];
             if read_from_page_cache(&file, &mut chunk, offset) {
                 yield chunk.into();
@@ -527,6 +541,14 @@ fn read_from_page_cache(file: &fs::File, chunk: &mut [u8], offset: u64) -> bool 
 #[cfg(not(target_os = "linux"))]
 fn read_from_page_cache(_: &fs::File, _: &mut [u8], _: u64) -> bool {
     false
+}
+
+/// Returns once the link can spare so many bytes of a blob of `task`.
+async fn await_turn(api: &Api, task: Task, bytes: u64) {
+    api.note_download();
+    while !may_send(&api.node, task, bytes) {
+        tokio::time::sleep(PACING_TICK).await;
+    }
 }
 
 fn may_send(node: &Node, task: Task, bytes: u64) -> bool {

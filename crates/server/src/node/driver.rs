@@ -118,9 +118,7 @@ impl Driver {
         if let Some(by) = assured {
             self.challenges.settle(by);
         }
-        for signed in &statements {
-            self.events.saw(signed);
-        }
+        self.events.saw(&statements);
         for outgoing in &send {
             self.send(outgoing);
         }

@@ -16,19 +16,22 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 /// Enough for every offer of the largest round. A liar that signs more is not reported further.
 const MOST_OFFERS: usize = 1 << 16;
 
+/// A pipe that has any room takes so much without blocking.
+const PIPE_BYTES: usize = 4096;
+
 /// How long a reader that is behind may hold the node up, before events are dropped.
 const PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 /// Writes at once, and not through a queue, so that a node that is killed has told of all that it did. A reader that has
 /// gone away or does not read is no reason to stop a node.
-fn print(line: &str) {
+fn print(lines: &str) {
     static IS_UNREAD: AtomicBool = AtomicBool::new(false);
     let mut out = std::io::stdout().lock();
     let patience = if IS_UNREAD.load(Relaxed) { Timespec::default() } else { PATIENCE };
     let is_unread = poll(&mut [PollFd::new(&out, PollFlags::OUT)], Some(&patience)) == Ok(0);
     let was_unread = IS_UNREAD.swap(is_unread, Relaxed);
     if !is_unread {
-        let _ = out.write_all(format!("{line}\n").as_bytes());
+        let _ = out.write_all(lines.as_bytes());
     } else if !was_unread {
         tracing::warn!("nothing reads the events on standard output, so they are dropped");
     }
@@ -48,12 +51,26 @@ impl Events {
     }
 
     pub(crate) fn emit(&self, what: Happened) {
-        tracing::debug!(?what);
-        if self.print
-            && let Ok(line) =
-                serde_json::to_string(&Event { at_ms: unix_ms(), round: self.round, what })
-        {
-            print(&line);
+        self.emit_all([what]);
+    }
+
+    /// Reports them in few writes, each of which wakes the reader.
+    pub(crate) fn emit_all(&self, all: impl IntoIterator<Item = Happened>) {
+        let mut lines = String::new();
+        for what in all {
+            tracing::debug!(?what);
+            if self.print
+                && let Ok(line) =
+                    serde_json::to_string(&Event { at_ms: unix_ms(), round: self.round, what })
+            {
+                if lines.len() + line.len() >= PIPE_BYTES {
+                    print(&std::mem::take(&mut lines));
+                }
+                lines.extend([&line, "\n"]);
+            }
+        }
+        if !lines.is_empty() {
+            print(&lines);
         }
     }
 
@@ -64,29 +81,26 @@ impl Events {
         (!obsolete()).then(|| self.emit(what)).is_some()
     }
 
-    /// Reports an authentic statement if it is an offer not seen before.
-    pub(crate) fn saw(&self, signed: &Signed<Statement>) {
-        let Statement::Offer(offer) = &signed.body else { return };
-        let (id, digest) = (OfferId { task: offer.task, author: signed.server }, offer.digest());
-        let is_new = {
+    /// Reports those of these authentic statements that are offers not seen before.
+    pub(crate) fn saw<'a>(&self, statements: impl IntoIterator<Item = &'a Signed<Statement>>) {
+        self.emit_all(statements.into_iter().filter_map(|signed| {
+            let Statement::Offer(offer) = &signed.body else { return None };
+            let (id, digest) =
+                (OfferId { task: offer.task, author: signed.server }, offer.digest());
             let mut offers = self.offers.lock();
-            offers.len() < MOST_OFFERS && offers.insert((id, digest))
-        };
-        if is_new {
-            self.emit(Happened::Offer { id, digest });
-        }
+            let is_new = offers.len() < MOST_OFFERS && offers.insert((id, digest));
+            is_new.then_some(Happened::Offer { id, digest })
+        }));
     }
 
     /// Reports what a block changed.
     pub(crate) fn changed(&self, before: &Progress, after: &Progress) {
         let _order = self.order.lock();
         let changed = after.mix().into_iter().flat_map(|mix| mix.changed_since(before.mix()));
-        for offered in changed.flat_map(Attempt::accepted_offers) {
-            let id = offered.id();
-            if before.mix().and_then(|mix| mix.accepted_offer(id.task)).is_none() {
-                self.emit(Happened::Accepted { id, digest: offered.digest() });
-            }
-        }
+        let accepted = changed.flat_map(Attempt::accepted_offers).filter(|offered| {
+            before.mix().and_then(|mix| mix.accepted_offer(offered.id().task)).is_none()
+        });
+        self.emit_all(accepted.map(|it| Happened::Accepted { id: it.id(), digest: it.digest() }));
         for (server, evidence) in after.blamed() {
             if !before.blamed().contains_key(server) {
                 tracing::warn!(%server, %evidence, "a server is proved to have lied");

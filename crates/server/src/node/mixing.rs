@@ -1,6 +1,7 @@
 //! Carries out the core's plans for the mix with real threads, sockets and time.
 
 use std::{
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -16,7 +17,10 @@ use parmix_core::{
 use parmix_crypto::shuffle;
 use parmix_protocol::{Progress, Stage, chain::NodeId};
 use rayon::ThreadPool;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::{
+    sync::oneshot,
+    task::{JoinSet, spawn_blocking},
+};
 
 use super::{disk_room::DiskRoom, driver::Driver, events::Events, ledger::WatchedLedger, speed};
 use crate::{
@@ -95,11 +99,13 @@ impl Mixing {
                     let work = move || {
                         let _admitted = admitted;
                         let own = mixing.threads.for_second_job(lane);
-                        let pool =
-                            core.as_deref().or(own.as_ref()).or(mixing.pool(lane, &progress));
+                        let pool = own.as_ref().or(mixing.pool(lane, &progress));
                         (mixing.do_job(&job, lane, pool, &progress), job)
                     };
-                    spawn_blocking(work).await
+                    match core {
+                        Some(core) => Ok(run_on(&core, work).await),
+                        None => spawn_blocking(work).await,
+                    }
                 });
             }
             // A liar can name one blob after another, until a small disk is full.
@@ -171,7 +177,11 @@ impl Mixing {
         let work = || self.run_timed(job, lane, progress);
         let run = || pool.map_or_else(work, |pool| pool.install(work));
         let (task, checking) = match job.duty() {
-            None => return run(),
+            None => {
+                let (outcome, timed) = run();
+                self.events.emit(timed);
+                return outcome;
+            }
             Some(Duty::Do(task)) => (task, None),
             Some(Duty::Check(id)) => (id.task, Some(id.author)),
         };
@@ -186,16 +196,21 @@ impl Mixing {
         if !self.events.emit_unless(is_overtaken, Happened::Started { task, checking }) {
             return Err(JobError::Overtaken);
         }
-        let outcome = run();
-        self.events.emit(Happened::Finished { task, checking });
+        let (outcome, timed) = run();
+        self.events.emit_all([timed, Happened::Finished { task, checking }]);
         outcome
     }
 
-    fn run_timed(&self, job: &Job, lane: Lane, progress: &Progress) -> Result<Outcome, JobError> {
+    fn run_timed(
+        &self,
+        job: &Job,
+        lane: Lane,
+        progress: &Progress,
+    ) -> (Result<Outcome, JobError>, Happened) {
         let began = Instant::now();
         let (outcome, disk) = DiskTime::of(|| self.worker.run(job, progress));
         let checking = if let Some(Duty::Check(id)) = job.duty() { Some(id.author) } else { None };
-        self.events.emit(Happened::Job {
+        let timed = Happened::Job {
             job: format!("{job:?}").chars().take_while(char::is_ascii_alphabetic).collect(),
             lane: format!("{lane:?}"),
             task: job.task(),
@@ -203,8 +218,8 @@ impl Mixing {
             took_ms: ms(began.elapsed()),
             read_ms: ms(disk.read),
             write_ms: ms(disk.write),
-        });
-        outcome
+        };
+        (outcome, timed)
     }
 
     /// Reports the process's CPU, if that is due since the `last` time and reading.
@@ -247,6 +262,16 @@ impl Mixing {
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }
+}
+
+/// Runs `work` on `pool`, with no other thread in between. A small job costs little more than each turn to a thread.
+async fn run_on<T: Send + 'static>(
+    pool: &ThreadPool,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let ((done, outcome), span) = (oneshot::channel(), tracing::Span::current());
+    pool.spawn(move || _ = done.send(catch_unwind(AssertUnwindSafe(|| span.in_scope(work)))));
+    outcome.await.expect("a pool runs all that it is given").unwrap_or_else(|it| resume_unwind(it))
 }
 
 /// The memory that a job takes while it runs.

@@ -1,7 +1,7 @@
 //! Downloads blobs over HTTP. The core says which requests should be open; this file opens them.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     io,
     ops::Range,
     sync::Arc,
@@ -13,7 +13,12 @@ use parking_lot::Mutex;
 use parmix_api::Happened;
 use parmix_api::shortage::warn_if_short;
 use parmix_api::traffic::{Meter, Received};
-use parmix_core::{disk::Disk, job::JobError, peers::Request, tuning::download::WINDOWS};
+use parmix_core::{
+    disk::Disk,
+    job::JobError,
+    peers::{Pieces, Request},
+    tuning::download::WINDOWS,
+};
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{Blob, Held, Round, Task, chain::NodeId};
 use tokio::{
@@ -48,6 +53,15 @@ struct Endpoint {
 /// What a request has brought: a true piece with its path, or `None` when it fails.
 type Delivery = (Request, Option<(usize, Piece)>);
 
+/// The task that serves some requests. It ends when none of them is open any more.
+struct Running(AbortHandle);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
 /// The blobs that the mix asks for only to learn whether any peer serves them.
 #[derive(Default)]
 pub(crate) struct Probes {
@@ -59,6 +73,8 @@ pub(crate) struct Probes {
 #[derive(Default)]
 struct Wanted {
     for_mix: Vec<Held>,
+    /// The same blobs. Between the phases they are tens of thousands.
+    mix_blobs: HashSet<Blob>,
     probes: Probes,
     /// Whether downloads have ended for good.
     is_closed: bool,
@@ -68,12 +84,12 @@ struct Wanted {
 
 impl Wanted {
     fn mix_needs(&self, blob: Blob) -> bool {
-        self.for_mix.iter().any(|held| held.blob == blob) && !self.probes.blobs.contains(&blob)
+        self.mix_blobs.contains(&blob) && !self.probes.blobs.contains(&blob)
     }
 
     fn is_to_keep(&self, blob: Blob) -> bool {
-        let is_awaited = self.awaited.iter().any(|(held, _)| held.blob == blob);
-        is_awaited || self.probes.has_room || !self.probes.blobs.contains(&blob)
+        let is_awaited = || self.awaited.iter().any(|(held, _)| held.blob == blob);
+        self.probes.has_room || !self.probes.blobs.contains(&blob) || is_awaited()
     }
 }
 
@@ -157,8 +173,9 @@ impl Fetcher {
 
     /// The same, where some of them are `probes`.
     pub(crate) fn want_with(&self, blobs: Vec<Held>, probes: Probes) {
-        let mut wanted = self.wanted.lock();
-        (wanted.for_mix, wanted.probes) = (blobs, probes);
+        let (mix_blobs, mut wanted) =
+            (blobs.iter().map(|it| it.blob).collect(), self.wanted.lock());
+        (wanted.for_mix, wanted.mix_blobs, wanted.probes) = (blobs, mix_blobs, probes);
         self.wanted_changed.notify_one();
     }
 
@@ -239,7 +256,7 @@ impl Fetcher {
     /// Downloads what is wanted, until a blob that the mix needs cannot be stored.
     pub(crate) async fn run(self: Arc<Self>) -> Result<(), Error> {
         let (mut downloads, mut stores) = (JoinSet::new(), JoinSet::new());
-        let (mut open, mut storing) = (BTreeMap::<Request, AbortHandle>::new(), BTreeSet::new());
+        let (mut open, mut storing) = (BTreeMap::<Request, Arc<Running>>::new(), BTreeSet::new());
         let ((deliver, mut deliveries), mut delivered) = (mpsc::unbounded_channel(), Vec::new());
         let mut first_asked = BTreeMap::<Blob, (Request, Instant)>::new();
         loop {
@@ -249,20 +266,20 @@ impl Fetcher {
                 let requests = peers.requests(&for_mix, &others, now_ms);
                 (requests, peers.next_review_ms(now_ms).map(|ms| ms - now_ms))
             });
-            let wanted = BTreeSet::from_iter(for_mix.iter().chain(&others).map(|held| held.blob));
+            let wanted =
+                HashSet::<_>::from_iter(for_mix.iter().chain(&others).map(|held| held.blob));
             self.arriving.retain(|blob| wanted.contains(&blob) || storing.contains(&blob));
-            open.extract_if(.., |it, _| !requests.contains(it)).for_each(|(_, task)| task.abort());
+            open.retain(|request, _| requests.contains(request));
             first_asked.retain(|blob, _| wanted.contains(blob));
-            for request in requests {
-                first_asked.entry(request.blob).or_insert_with(|| (request, Instant::now()));
-                open.entry(request).or_insert_with(|| {
-                    let (fetcher, deliver) = (self.clone(), deliver.clone());
-                    downloads.spawn(async move {
-                        if fetcher.download(request, &deliver).await.is_none() {
-                            let _ = deliver.send((request, None));
-                        }
-                    })
-                });
+            let new = Vec::from_iter(requests.into_iter().filter(|it| !open.contains_key(it)));
+            for together in self.group(new, |request| (request.blob, request.peer)) {
+                let (fetcher, all, deliver) = (self.clone(), together.clone(), deliver.clone());
+                let download = async move { fetcher.download_all(&all, &deliver).await };
+                let running = Arc::new(Running(downloads.spawn(download)));
+                for request in together {
+                    first_asked.entry(request.blob).or_insert_with(|| (request, Instant::now()));
+                    open.insert(request, running.clone());
+                }
             }
             let review = tokio::time::sleep(Duration::from_millis(review_in_ms.unwrap_or(0)));
             pass.breathe(PAUSE_FACTOR).await;
@@ -274,21 +291,40 @@ impl Fetcher {
                 () = review, if review_in_ms.is_some() => {}
             }
             delivered.extend(std::iter::from_fn(|| deliveries.try_recv().ok()));
+            let mut whole = Vec::new();
             for blob in delivered.drain(..).filter_map(|it| self.take(it)) {
                 storing.insert(blob);
                 let asked = first_asked.remove(&blob);
                 if let Some(hints) = asked.and_then(|(it, at)| self.hints_after(it, at.elapsed())) {
                     downloads.spawn(hints);
                 }
-                stores.spawn(self.clone().store_and_report(blob, asked));
+                whole.push((blob, asked));
+            }
+            for together in self.group(whole, |(blob, _)| (*blob, ())) {
+                stores.spawn(self.clone().store_and_report(together));
             }
             while let Some(stored) = first.take().or_else(|| stores.try_join_next()) {
-                storing.remove(&stored??);
+                stored??.iter().for_each(|blob| _ = storing.remove(blob));
             }
             while let Some(ended) = downloads.try_join_next() {
                 ended.or_else(|error| if error.is_cancelled() { Ok(()) } else { Err(error) })?;
             }
         }
+    }
+
+    /// Puts the short blobs that have one key together, if the round has many. Every other stays alone.
+    fn group<T, K: Ord>(&self, all: Vec<T>, blob_and_key: impl Fn(&T) -> (Blob, K)) -> Vec<Vec<T>> {
+        let (mut alone, mut together) = (Vec::new(), BTreeMap::<K, Vec<T>>::new());
+        for one in all {
+            let (blob, key) = blob_and_key(&one);
+            if Pieces::of(blob).count() == 1 && self.files.has_many_short_blobs() {
+                together.entry(key).or_default().push(one);
+            } else {
+                alone.push(vec![one]);
+            }
+        }
+        alone.extend(together.into_values());
+        alone
     }
 
     /// The download of the hints of a blob that has come in `transfer`, if they are worth it. They come from the
@@ -345,6 +381,38 @@ impl Fetcher {
         (for_mix.iter().filter(is_lacking).cloned().collect(), others.cloned().collect())
     }
 
+    /// Carries out one request, or several for short blobs of one peer. What the peer leaves out of its answer to those is
+    /// asked for one by one, so that a blob which it lacks holds up no other.
+    async fn download_all(&self, requests: &[Request], to: &mpsc::UnboundedSender<Delivery>) {
+        let answer = if requests.len() > 1 { self.get_short(requests).await } else { None };
+        let (mut answer, mut left) = (answer.as_deref().unwrap_or_default(), Vec::new());
+        for &request in requests {
+            let bytes = answer.split_off(..request.blob.len as usize);
+            match bytes.filter(|bytes| left.is_empty() && Blob::of(bytes) == request.blob) {
+                Some(bytes) => {
+                    self.received.add(request.task.into(), bytes.len());
+                    let kept = self.arriving.keep(request.blob, 0, bytes.to_vec()).await;
+                    let _ = to.send((request, Some((0, kept))));
+                }
+                None => left.push(request),
+            }
+        }
+        let each = left.into_iter().map(|request| async move {
+            if self.download(request, to).await.is_none() {
+                let _ = to.send((request, None));
+            }
+        });
+        futures::future::join_all(each).await;
+    }
+
+    async fn get_short(&self, requests: &[Request]) -> Option<Vec<u8>> {
+        let (&Request { peer, blob: Blob { digest, len }, .. }, more) = requests.split_first()?;
+        let more = more.iter().map(|it| format!("{}.{}", it.blob.digest, it.blob.len));
+        let more = Vec::from_iter(more).join("-");
+        let path = format!("/blobs/{digest}?len={len}&first=0&end=1&more={more}");
+        self.get(peer, &path, requests.iter().map(|it| it.blob.len as usize).sum()).await
+    }
+
     /// Delivers each piece that is asked for, and fails if the peer sends anything else, or more or less.
     async fn download(&self, request: Request, to: &mpsc::UnboundedSender<Delivery>) -> Option<()> {
         let Endpoint { address, pass } = self.endpoints.get(&request.peer)?;
@@ -381,65 +449,87 @@ impl Fetcher {
 
     async fn store_and_report(
         self: Arc<Self>,
-        blob: Blob,
-        first_asked: Option<(Request, Instant)>,
-    ) -> Result<Blob, Error> {
-        let whole = Instant::now();
-        self.store(blob).await?;
-        if let Some((Request { task, .. }, asked)) = first_asked {
+        first_asked: Vec<(Blob, Option<(Request, Instant)>)>,
+    ) -> Result<Vec<Blob>, Error> {
+        let (whole, blobs) = (Instant::now(), Vec::from_iter(first_asked.iter().map(|it| it.0)));
+        self.store(blobs.clone()).await?;
+        let report = |(Request { task, blob, .. }, asked): (Request, Instant)| {
             let (transfer_ms, store_ms) = (ms(whole - asked), ms(whole.elapsed()));
-            (self.report)(Happened::Download { task, bytes: blob.len, transfer_ms, store_ms });
-        }
-        Ok(blob)
+            Happened::Download { task, bytes: blob.len, transfer_ms, store_ms }
+        };
+        first_asked.into_iter().filter_map(|it| it.1).map(report).for_each(&self.report);
+        Ok(blobs)
     }
 
-    /// A failure goes to the callers who wait for the blob. It stops the node only if the mix needs the
-    /// blob, since anyone can make a node fetch part of the record.
-    async fn store(self: &Arc<Self>, blob: Blob) -> Result<(), Error> {
-        let (this, arriving) = (self.clone(), self.arriving());
+    async fn store(self: &Arc<Self>, blobs: Vec<Blob>) -> Result<(), Error> {
         // A blob is whole in memory while it is stored, so a large one takes the turns of several.
-        let turns = blob.len.div_ceil((arriving.memory_bytes() / STORES_AT_ONCE).max(1) as u64);
+        let bytes: u64 = blobs.iter().map(|blob| blob.len).sum();
+        let turns = bytes.div_ceil((self.arriving.memory_bytes() / STORES_AT_ONCE).max(1) as u64);
         let _permit = self.stores.acquire_many(turns.clamp(1, STORES_AT_ONCE as u64) as u32).await;
-        // Vouches rest on the blob's name, so it is checked once more, without the code for pieces.
-        let join = move || arriving.join(blob).filter(|bytes| Blob::of(bytes) == blob);
-        let Some(bytes) = spawn_blocking(join).await? else { return Ok(()) };
-        if !self.wanted.lock().is_to_keep(blob) {
+        let this = self.clone();
+        spawn_blocking(move || this.join_and_write(blobs)).await?
+    }
+
+    fn join_and_write(&self, blobs: Vec<Blob>) -> Result<(), Error> {
+        let (mut for_mix, mut others) = (Vec::new(), Vec::new());
+        for blob in blobs {
+            // Vouches rest on the blob's name, so it is checked once more, without the code for pieces.
+            let Some(bytes) = self.arriving.join(blob).filter(|it| Blob::of(it) == blob) else {
+                continue;
+            };
+            let wanted = self.wanted.lock();
+            if !wanted.is_to_keep(blob) {
+                drop(wanted);
+                self.end_probe(blob);
+            } else if wanted.mix_needs(blob) {
+                // This is asked now, since the mix no longer asks for a blob once a job has begun with it.
+                for_mix.push((blob, bytes));
+            } else {
+                others.push((blob, bytes));
+            }
+        }
+        let outcomes = [
+            (self.files.store_for_jobs(&for_mix, || self.stored.notify_one()), &for_mix, true),
+            (self.files.store(&others), &others, false),
+        ];
+        for (outcome, blobs, is_for_mix) in outcomes {
+            if let Err(error) = outcome {
+                tracing::warn!(%error, "cannot write a blob to the disk");
+                blobs.iter().try_for_each(|(blob, _)| self.fail(*blob, &error, is_for_mix))?;
+            }
+        }
+        if for_mix.len() + others.len() > 0 {
+            self.stored.notify_one();
+        }
+        Ok(())
+    }
+
+    /// A failed write goes to the callers who wait for the blob. It stops the node only if the mix needs the
+    /// blob, since anyone can make a node fetch part of the record.
+    fn fail(&self, blob: Blob, error: &io::Error, was_for_mix: bool) -> Result<(), Error> {
+        let copy = || io::Error::new(error.kind(), error.to_string());
+        let mut wanted = self.wanted.lock();
+        for (_, caller) in wanted.awaited.extract_if(.., |(held, _)| held.blob == blob) {
+            let _ = caller.send(Err(copy()));
+        }
+        if wanted.probes.blobs.contains(&blob) {
+            drop(wanted);
             self.end_probe(blob);
             return Ok(());
         }
-        // Once a job has begun with the blob, the mix no longer asks for it.
-        let is_for_mix = self.wanted.lock().mix_needs(blob);
-        let write = move || {
-            if is_for_mix {
-                this.files.store_for_jobs(blob, bytes, || this.stored.notify_one())
-            } else {
-                this.files.store(blob, &bytes)
-            }
-        };
-        if let Err(error) = spawn_blocking(write).await? {
-            tracing::warn!(%error, "cannot write a blob to the disk");
-            let copy = || io::Error::new(error.kind(), error.to_string());
-            let mut wanted = self.wanted.lock();
-            for (_, caller) in wanted.awaited.extract_if(.., |(held, _)| held.blob == blob) {
-                let _ = caller.send(Err(copy()));
-            }
-            if wanted.probes.blobs.contains(&blob) {
-                drop(wanted);
-                self.end_probe(blob);
-                return Ok(());
-            }
-            self.first_failed_write.lock().get_or_insert_with(copy);
-            if wanted.mix_needs(blob) || is_for_mix {
-                return Err(JobError::Disk(error).into());
-            }
+        self.first_failed_write.lock().get_or_insert_with(copy);
+        if wanted.mix_needs(blob) || was_for_mix {
+            return Err(JobError::Disk(copy()).into());
         }
-        self.stored.notify_one();
         Ok(())
     }
 
     /// Tells the mix that a blob is not lost, although it is not kept here.
     fn end_probe(&self, blob: Blob) {
-        self.wanted.lock().for_mix.retain(|held| held.blob != blob);
+        let mut wanted = self.wanted.lock();
+        wanted.for_mix.retain(|held| held.blob != blob);
+        wanted.mix_blobs.remove(&blob);
+        drop(wanted);
         self.files.note_sighting(blob);
         self.stored.notify_one();
     }

@@ -4,6 +4,7 @@
 //! own, where they cannot hold up the board's votes. A pass only keeps strangers from using up a node's
 //! bandwidth; it protects no secret. A node asks for `/blobs/{digest}?len={bytes}&first={piece}&end={piece}`,
 //! and gets those pieces one after another, each with what it takes to check it (`tree.rs`).
+//! With `&more={digest}.{bytes}-…` it asks for several blobs of one piece, and gets them in turn up to the first that the node lacks.
 //! `/hints/{digest}?len={bytes}&first={byte}&end={byte}` gives part of that blob's hints, if the node has them (`hints.rs`).
 
 mod arriving;

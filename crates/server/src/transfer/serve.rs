@@ -43,6 +43,8 @@ struct Asked {
     len: u64,
     first: usize,
     end: usize,
+    /// Further blobs of one piece.
+    more: Option<String>,
 }
 
 pub(crate) fn router(core: Arc<Core>, files: Arc<Files>, arriving: Arc<Arriving>) -> Router {
@@ -61,13 +63,21 @@ pub(crate) fn router(core: Arc<Core>, files: Arc<Files>, arriving: Arc<Arriving>
 async fn pieces(
     State(service): State<Arc<Service>>,
     extract::Path(digest): extract::Path<Digest>,
-    extract::Query(Asked { len, first, end }): extract::Query<Asked>,
+    extract::Query(Asked { len, first, end, more }): extract::Query<Asked>,
     headers: HeaderMap,
 ) -> Result<Response, StatusCode> {
     let permit = Arc::new(service.admit(&headers)?);
     let (blob, asked) = (Blob { digest, len }, first..end);
     if asked.is_empty() || end > Pieces::of(blob).count() {
         return Err(StatusCode::BAD_REQUEST);
+    }
+    if let Some(more) = more {
+        let blobs = short_blobs(blob, &more).ok_or(StatusCode::BAD_REQUEST)?;
+        let files = service.files.clone();
+        let read =
+            move || Vec::from_iter(blobs.into_iter().map_while(|it| files.read(it))).concat();
+        let bytes = Bytes::from(spawn_blocking(read).await.unwrap_or_default());
+        return Ok(response(bytes.len() as u64, stream::iter([Ok(bytes)]), permit));
     }
     let body_len = || asked.clone().map(|piece| tree::proven_len(blob, piece) as u64).sum();
     if let Some(pieces) = service.arriving.get(blob, asked.clone()) {
@@ -93,6 +103,17 @@ async fn pieces(
         }
     });
     Ok(response(body_len(), reads, permit))
+}
+
+/// The `first` blob and those that `more` names, unless they are too many or too long for one answer.
+fn short_blobs(first: Blob, more: &str) -> Option<Vec<Blob>> {
+    let mut blobs = vec![first];
+    for name in more.split('-') {
+        let (digest, len) = name.split_once('.')?;
+        blobs.push(Blob { digest: digest.parse().ok()?, len: len.parse().ok()? });
+    }
+    let are_short = blobs.iter().all(|&blob| Pieces::of(blob).count() == 1);
+    (are_short && blobs.len() <= REQUESTS_PER_PEER).then_some(blobs)
 }
 
 async fn hints(

@@ -3,7 +3,10 @@
 use std::{
     fs,
     os::unix::fs::FileExt,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
     time::{Duration, Instant},
 };
 
@@ -40,6 +43,8 @@ struct Three {
     /// What node 1 serves in place of its files.
     relayed: Arc<Arriving>,
     fetcher: Arc<Fetcher>,
+    /// How many requests node 1 has had.
+    asked: Arc<AtomicUsize>,
     bytes: Vec<u8>,
     held: Held,
 }
@@ -56,17 +61,20 @@ impl Three {
         let bytes = Vec::from_iter((0..20 << 20).map(|place| (place % 251) as u8));
         let (blob, mut addresses) = (Blob::of(&bytes), vec![String::new()]);
         let arriving = || Arriving::new(memory_bytes, dirs[0].path().to_owned());
-        let relayed = Arc::new(arriving());
+        let (relayed, asked) = (Arc::new(arriving()), Arc::<AtomicUsize>::default());
         for ((node, files), arriving) in
             (0..).map(NodeId).zip(&files).skip(1).zip([relayed.clone(), Arc::new(arriving())])
         {
             files.write(blob, &bytes).unwrap();
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             addresses.push(listener.local_addr().unwrap().to_string());
-            tokio::spawn(
-                axum::serve(listener, router(core_of(&play, node, files), files.clone(), arriving))
-                    .into_future(),
-            );
+            let asked = asked.clone();
+            let count = axum::middleware::map_request(move |request: axum::extract::Request| {
+                asked.fetch_add(usize::from(node == NodeId(1)), SeqCst);
+                std::future::ready(request)
+            });
+            let routes = router(core_of(&play, node, files), files.clone(), arriving).layer(count);
+            tokio::spawn(axum::serve(listener, routes).into_future());
         }
         let (me, [own, ..]) = (NodeId(0), files.clone());
         let peers = Arc::new(SharedPeers::new(
@@ -86,7 +94,7 @@ impl Three {
         tokio::spawn(fetcher.clone().run());
         let held =
             Held { blob, task: Task::Share { batch: BatchId(0) }, holders: vec![ServerId(1)] };
-        Self { dirs, files, relayed, fetcher, bytes, held }
+        Self { dirs, files, relayed, fetcher, asked, bytes, held }
     }
 }
 
@@ -104,6 +112,24 @@ async fn a_blob_of_several_pieces_arrives_whole_over_several_connections() {
     three.fetcher.stored().await;
     assert!(three.files[0].holds_after_writing(three.held.blob));
     assert_eq!(fs::read(three.files[0].path(three.held.blob.digest)).unwrap(), three.bytes);
+}
+
+#[tokio::test]
+async fn many_short_blobs_share_requests_and_one_that_their_holder_lacks_holds_up_no_other() {
+    let Three { dirs: _dirs, files, fetcher, asked, held, .. } = Three::start().await;
+    let named = |number: u32| (Blob::of(&number.to_le_bytes()), number.to_le_bytes());
+    let (earlier, new) =
+        (Vec::from_iter((0..256).map(named)), Vec::from_iter((256..576).map(named)));
+    files[0].store(&earlier).unwrap();
+    files[1].store(&earlier).and_then(|()| files[1].store(&new)).unwrap();
+    let mut wanted = Vec::from_iter(new.iter().map(|&(blob, _)| Held { blob, ..held.clone() }));
+    wanted.insert(5, Held { blob: Blob::of(b"lost"), ..held });
+    fetcher.want(wanted);
+    while !new.iter().all(|(blob, _)| files[0].holds(*blob)) {
+        tokio::time::timeout(PATIENCE, fetcher.stored()).await.expect("a blob did not arrive");
+    }
+    assert!(new.iter().all(|(blob, bytes)| fs::read(files[0].path(blob.digest)).unwrap() == bytes));
+    assert!(asked.load(SeqCst) < new.len() / 2, "{asked:?} requests");
 }
 
 #[tokio::test]
@@ -165,7 +191,7 @@ async fn a_blob_with_a_damaged_piece_is_fetched_elsewhere_and_its_holder_drops_i
 
 #[tokio::test]
 async fn false_pieces_of_the_right_length_are_neither_stored_nor_passed_on() {
-    let Three { dirs: _dirs, files, relayed, fetcher, bytes, held } = Three::start().await;
+    let Three { dirs: _dirs, files, relayed, fetcher, bytes, held, .. } = Three::start().await;
     let (blob, pieces) = (held.blob, 0..Pieces::of(held.blob).count());
     for piece in pieces.clone() {
         relayed.add(blob, piece, Piece::InMemory(vec![0; tree::proven_len(blob, piece)].into()));

@@ -54,11 +54,15 @@ impl Mix {
     }
 
     /// The offers whose blobs belong to the record: those accepted, and those that are evidence. Nothing of a
-    /// replaced attempt is among them.
-    pub(in crate::state) fn recorded<'a>(&'a self, blamed: &Blamed) -> Vec<&'a Offered> {
+    /// replaced attempt is among them. Those accepted in tracks that are as in an `earlier` state are left out.
+    pub(in crate::state) fn recorded<'a>(
+        &'a self,
+        blamed: &Blamed,
+        earlier: Option<&Self>,
+    ) -> Vec<&'a Offered> {
         // Shuffles come before outputs, whatever their tracks.
         let (mut recorded, mut outputs) = (Vec::new(), Vec::new());
-        for (task, offered) in self.attempts().flat_map(|attempt| &attempt.accepted) {
+        for (task, offered) in self.changed_since(earlier).flat_map(|attempt| &attempt.accepted) {
             let list =
                 if matches!(task, Task::Output { .. }) { &mut outputs } else { &mut recorded };
             list.push(offered.as_ref());
@@ -74,7 +78,7 @@ impl Mix {
 
     /// The blob of the record that `loss` names, if there is one.
     pub(in crate::state) fn find_recorded(&self, loss: Loss, blamed: &Blamed) -> Option<Held> {
-        let recorded = self.recorded(blamed).into_iter();
+        let recorded = self.recorded(blamed, None).into_iter();
         let of_batch = recorded.filter(|offered| offered.id().task.batch() == loss.batch);
         of_batch.flat_map(Offered::held).find(|held| held.blob == loss.blob)
     }

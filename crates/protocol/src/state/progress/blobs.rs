@@ -13,7 +13,12 @@ impl Progress {
     ///
     /// An aborted round has none. It is never mixed again, so one lost blob would leave it without a record.
     pub fn recorded(&self) -> Vec<&Offered> {
-        self.recorded_mix().map(|mix| mix.recorded(&self.blamed)).unwrap_or_default()
+        self.recorded_since(None)
+    }
+
+    /// Those of them that an `earlier` state of the mix may lack. It looks only at the tracks that have changed.
+    pub fn recorded_since(&self, earlier: Option<&Mix>) -> Vec<&Offered> {
+        self.recorded_mix().map(|mix| mix.recorded(&self.blamed, earlier)).unwrap_or_default()
     }
 
     /// The mix, if its blobs belong to the record.
@@ -47,7 +52,7 @@ impl Progress {
             blobs.extend(remix.replaced.accepted_offers().chain(convicted).flat_map(Offered::held));
         }
         if let Some(mix) = self.mix.as_ref().filter(|_| self.stage() == Stage::Aborted) {
-            blobs.extend(mix.recorded(&self.blamed).into_iter().flat_map(Offered::held));
+            blobs.extend(mix.recorded(&self.blamed, None).into_iter().flat_map(Offered::held));
         }
         blobs
     }
