@@ -6,9 +6,11 @@
 //! Blocks are kept only within the most that was ever in use at once, so they add nothing to a node's peak.
 
 use std::{
-    alloc::{GlobalAlloc, Layout, System},
+    alloc::{GlobalAlloc, Layout},
     sync::{Mutex, MutexGuard, PoisonError},
 };
+
+use crate::thread_cache::Cached;
 
 /// Shorter blocks are left to the system's heaps.
 pub(crate) const MIN_KEPT_BYTES: usize = 1 << 20;
@@ -32,12 +34,12 @@ pub(crate) fn release() {
 }
 
 #[expect(unsafe_code, reason = "an allocator cannot be written without")]
-// SAFETY: each block comes from `System` with the layout that `rounded` gives, which is as aligned and no shorter than
+// SAFETY: each block comes from `Cached` with the layout that `rounded` gives, which is as aligned and no shorter than
 // the caller's. It goes back with that same layout, or to one later caller whose layout rounds to it.
 unsafe impl GlobalAlloc for Recycling {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: rounding leaves the size above zero.
-        STORE.take(rounded(layout)).unwrap_or_else(|| unsafe { System.alloc(rounded(layout)) })
+        STORE.take(rounded(layout)).unwrap_or_else(|| unsafe { Cached.alloc(rounded(layout)) })
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
@@ -46,7 +48,7 @@ unsafe impl GlobalAlloc for Recycling {
             .take(rounded(layout))
             .inspect(|block| unsafe { block.write_bytes(0, layout.size()) });
         // SAFETY: as in `alloc`.
-        zeroed.unwrap_or_else(|| unsafe { System.alloc_zeroed(rounded(layout)) })
+        zeroed.unwrap_or_else(|| unsafe { Cached.alloc_zeroed(rounded(layout)) })
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
@@ -59,8 +61,8 @@ unsafe impl GlobalAlloc for Recycling {
             return std::ptr::null_mut();
         };
         let (old, new) = (rounded(layout), rounded(new));
-        // SAFETY: `System` made the block with `old`, and `new` is a valid layout of the same alignment.
-        let moved = unsafe { System.realloc(block, old, new.size()) };
+        // SAFETY: `Cached` made the block with `old`, and `new` is a valid layout of the same alignment.
+        let moved = unsafe { Cached.realloc(block, old, new.size()) };
         if !moved.is_null() && is_large(old) | is_large(new) {
             let counted = |layout| if is_large(layout) { Layout::size(&layout) } else { 0 };
             STORE.count(counted(new), counted(old));
@@ -125,7 +127,7 @@ impl Store {
     }
 
     /// # Safety
-    /// `System` must have made `block` with `layout`, and nobody may use it again.
+    /// `Cached` must have made `block` with `layout`, and nobody may use it again.
     #[inline]
     unsafe fn put(&self, block: *mut u8, layout: Layout) {
         let is_kept = is_large(layout) && self.lock().keep(block, layout);
@@ -133,7 +135,7 @@ impl Store {
             self.free_surplus();
         } else {
             // SAFETY: the caller's promise.
-            unsafe { System.dealloc(block, layout) }
+            unsafe { Cached.dealloc(block, layout) }
         }
     }
 
@@ -156,7 +158,7 @@ impl Store {
     fn free_surplus(&self) {
         for (block, layout) in std::iter::from_fn(|| self.lock().surplus()) {
             // SAFETY: `put` got it with this layout, and it is no longer listed.
-            unsafe { System.dealloc(block, layout) }
+            unsafe { Cached.dealloc(block, layout) }
         }
     }
 }

@@ -6,3 +6,4 @@ mod form;
 pub mod limits;
 pub mod memory;
 pub mod needs;
+pub mod thread_cache;

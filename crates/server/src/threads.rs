@@ -4,6 +4,7 @@
 use std::{io, sync::Arc};
 
 use futures::future::select_all;
+use parmix_budget::thread_cache;
 use parmix_core::{mixer::Lane, scheduler::Queue};
 use parmix_system::NoThread;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -115,6 +116,8 @@ fn port_runtime(name: &str, threads: usize, niceness: i32) -> io::Result<Runtime
     let priority = getpriority_process(Some(getpid()))? + niceness;
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(threads).max_blocking_threads(PORT_BLOCKING_THREADS).thread_name(name);
+    // Only workers park, so the many threads that wait for the disk keep no blocks.
+    builder.on_thread_unpark(thread_cache::start).on_thread_stop(thread_cache::stop);
     builder
         .on_thread_start(move || _ = setpriority_process(None, priority))
         .enable_all()
