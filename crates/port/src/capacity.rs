@@ -111,7 +111,7 @@ fn time_visit(certificate: Option<Arc<Certificate>>) -> io::Result<(Duration, Du
     let router = Router::new().route("/", get(async || [0; LOOK_UP_BYTES]).post(check.clone()));
     let routes = move |head: &mut Parts, _| {
         let lane = Lane::Intake { has_sequel: head.uri.query() == Some("keep") };
-        Route { router: router.clone(), lane, body: RequestBody::Whole(0) }
+        Route { handler: router.clone().into(), lane, body: RequestBody::Whole(0) }
     };
     let server = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let door = {

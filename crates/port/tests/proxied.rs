@@ -24,7 +24,7 @@ fn flooded_port(season: Season) -> Service {
             charged.charge(Origin::of([198, 51, 100, 7].into()), Cost::Refusal, Instant::now());
         }
         Route {
-            router: Router::new().fallback(async || "checked"),
+            handler: Router::new().fallback(async || "checked").into(),
             lane: Lane::Intake { has_sequel: false },
             body: RequestBody::Whole(1),
         }

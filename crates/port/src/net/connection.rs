@@ -1,9 +1,7 @@
 //! One connection that has been let in: its handshake and its requests.
 
 use std::{
-    convert::Infallible,
     net::IpAddr,
-    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -13,13 +11,12 @@ use std::{
 
 use axum::{
     Router,
-    body::Body,
+    body::{Body, Bytes, HttpBody},
     http::{HeaderValue, Method, Request, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
 };
-use futures::{FutureExt, StreamExt, future::BoxFuture};
-use hyper::{body::Incoming, server::conn::http1, service::service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture};
+use hyper::body::Incoming;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -37,6 +34,8 @@ use super::{
     access::{Access, Rights, Sender},
     accounts::{Accounts, Cost, Dropped, Origin, Standing},
     back_line::BackLine,
+    handler::{Content, Handler},
+    http1::{self, Answer},
     queue::LONG,
     socket::{Meter, Metered},
     spare::Spare,
@@ -47,7 +46,6 @@ use super::{
 /// How long a client may take over its handshake, again over the head of a request, again over its body, and again
 /// to make room for more of an answer.
 pub(super) const PATIENCE: Duration = Duration::from_secs(60);
-const BUFFER_BYTES: usize = 16 << 10;
 /// See [`Lane::Watching`]. Only the board can end a wait so soon, so a client cannot repeat it at will.
 const LEAST_FREE_WAIT: Duration = Duration::from_millis(250);
 /// So many of a debtor's requests may keep its connection. A page makes no more before its presence or its ballot
@@ -131,7 +129,7 @@ pub struct Sequel;
 /// Where one request goes.
 pub struct Route {
     /// What answers it.
-    pub router: Router,
+    pub handler: Handler,
     /// Its threads.
     pub lane: Lane,
     /// How its body is read.
@@ -235,12 +233,15 @@ impl Connection {
             let mut socket = TimeoutStream::new(Metered::new(socket, this.meter.clone()));
             socket.set_write_timeout(Some(PATIENCE));
             let socket = Box::pin(socket);
-            // The boxes keep a connection from holding memory for the stages that it is not in.
-            let Some(tls) = &this.service.tls else { return Box::pin(this.serve(socket)).await };
-            if let Ok(Ok(stream)) = Box::pin(timeout(PATIENCE, tls.accept(socket))).await {
-                this.meter.place().reach(Progress::Connected);
-                Box::pin(this.serve(stream)).await;
-            }
+            let Some(tls) = &this.service.tls else { return this.serve(socket).await };
+            // The boxes keep a connection from holding memory for its handshake, or its stream several times over.
+            let Ok(Ok(stream)) =
+                Box::pin(timeout(PATIENCE, tls.accept(socket).map_ok(Box::new))).await
+            else {
+                return;
+            };
+            this.meter.place().reach(Progress::Connected);
+            this.serve(stream).await;
         };
         connection.spawn(serving.boxed());
     }
@@ -286,17 +287,11 @@ impl Connection {
         });
     }
 
-    async fn serve(self: &Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin) {
-        let service = service_fn(|request| {
-            let connection = self.clone();
-            async move { Ok::<_, Infallible>(connection.answer(request).await) }
-        });
-        let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(BUFFER_BYTES);
-        let _ = http.serve_connection(TokioIo::new(stream), service).await;
+    async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        http1::serve(stream, self.meter.clone(), PATIENCE, |request| self.answer(request)).await;
     }
 
-    async fn answer(&self, request: Request<Incoming>) -> Response {
+    async fn answer(&self, request: Request<Incoming>) -> Answer {
         let Service { access, accounts, routes, busy, .. } = &*self.service;
         let (mut head, body) = request.into_parts();
         let sender = access.sender(self.peer, self.own, &head.headers);
@@ -305,7 +300,6 @@ impl Connection {
         }
         let mut route = routes(&mut head, sender.rights);
         let has_place = self.move_to(route.lane).await;
-        head.extensions.insert(sender.origin);
         // In an overload handshakes are scarce and places are not. So a look-up's connection is kept for the ballot.
         let is_spared = head.method == Method::GET && self.tables.is_overloaded.load(Relaxed);
         // A download may wait long for its turn, and so could be used to fill the readers' table.
@@ -316,17 +310,19 @@ impl Connection {
         let is_first = earlier_requests == 0;
         // A page that loses the connection on which it watches opens another, and no ballot is kept out.
         self.meter.place().reach(if is_watching { Progress::Answered } else { Progress::Asking });
-        let mut response = match self.read(body, route.body).await {
+        let body = self.read(body, route.body).await;
+        let is_request_read = body.is_ok() && !matches!(route.body, RequestBody::Streamed);
+        let mut response = match body {
             Ok(body) => {
                 // Reading is free, so that people who watch the turnout cannot keep their neighbours from voting.
                 let is_free = may_wait;
                 if !(has_place && (is_free || self.charge(&sender, is_first).await)) {
-                    route.router = busy.clone();
+                    route.handler = busy.clone().into();
                     if !is_free {
                         self.report_dropped(sender.origin);
                     }
                 }
-                self.handle(route.router, Request::from_parts(head, body), is_protected).await
+                self.handle(route.handler.answer(head, sender.origin, body), is_protected).await
             }
             Err(status) => status.into_response(),
         };
@@ -337,7 +333,8 @@ impl Connection {
         }
         let has_waited = is_watching && now >= asked + LEAST_FREE_WAIT;
         if is_watching && !has_waited && !self.charge(&sender, is_first).await {
-            response = self.handle(busy.clone(), Request::default(), false).await;
+            let Ok(refusal) = busy.clone().oneshot(Request::<Body>::default()).await;
+            response = refusal;
         }
         // A debtor must soon pass the door again.
         let standing = self.standing(route.lane, now);
@@ -368,7 +365,8 @@ impl Connection {
         if is_protected || has_waited || caller.is_listed() {
             self.meter.place().waits_for_client(standing, now);
         }
-        response
+        let may_rest = matches!(route.lane, Lane::Intake { .. } | Lane::Watching { .. });
+        Answer { response, is_request_read, may_rest }
     }
 
     /// How the connection stands in the table of `lane`.
@@ -432,12 +430,15 @@ impl Connection {
     }
 
     /// Handlers see only whole requests, so a client that sends slowly holds nothing but its connection.
-    async fn read(&self, body: Incoming, how: RequestBody) -> Result<Body, StatusCode> {
+    async fn read(&self, body: Incoming, how: RequestBody) -> Result<Content, StatusCode> {
         let (RequestBody::Whole(limit) | RequestBody::Ignored(limit)) = how else {
             self.meter.allow_body(usize::MAX);
-            return Ok(Body::new(body));
+            return Ok(Content::Arriving(Body::new(body)));
         };
         self.meter.allow_body(limit);
+        if body.is_end_stream() {
+            return Ok(Content::Read(Bytes::new()));
+        }
         let (mut chunks, mut whole, mut len) = (Body::new(body).into_data_stream(), Vec::new(), 0);
         let read_all = async {
             while let Some(chunk) = chunks.next().await {
@@ -451,38 +452,34 @@ impl Connection {
             Some(())
         };
         match timeout(PATIENCE, read_all).await {
-            Ok(Some(())) => Ok(whole.into()),
+            Ok(Some(())) => Ok(Content::Read(whole.into())),
             Ok(None) => Err(StatusCode::PAYLOAD_TOO_LARGE),
             Err(_) => Err(StatusCode::REQUEST_TIMEOUT),
         }
     }
 
     /// If `is_protected`, the connection cannot be evicted while its handler waits.
-    async fn handle(&self, router: Router, request: Request<Body>, is_protected: bool) -> Response {
-        let mut handler = pin!(router.oneshot(request));
-        let Some(Ok(response)) = handler.as_mut().now_or_never() else {
-            if is_protected {
-                self.meter.place().waits_for_node();
-            }
-            let Ok(response) = handler.await;
+    async fn handle(&self, mut answer: BoxFuture<'_, Response>, is_protected: bool) -> Response {
+        if let Some(response) = (&mut answer).now_or_never() {
             return response;
-        };
-        // Yield, so that a client that sends requests back to back cannot keep this thread to itself.
-        yield_now().await;
-        response
+        }
+        if is_protected {
+            self.meter.place().waits_for_node();
+        }
+        answer.await
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{num::NonZeroU32, thread};
+    use std::{num::NonZeroU32, pin::pin, thread};
 
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt, duplex},
         runtime::Builder,
     };
 
-    use super::*;
+    use super::{http1::BUFFER_BYTES, *};
 
     fn connection(router: Router, lane: fn(&Parts) -> Lane, reading: Handle) -> Arc<Connection> {
         connection_among(1, router, lane, reading)
@@ -495,7 +492,7 @@ mod tests {
         reading: Handle,
     ) -> Arc<Connection> {
         let route = move |head: &mut Parts, _| Route {
-            router: router.clone(),
+            handler: router.clone().into(),
             lane: lane(head),
             body: RequestBody::Whole(1),
         };
@@ -531,7 +528,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_hall_in_debt_keeps_its_connection_until_the_ballot_while_the_table_has_room() {
-        for (places, answered) in [(4, 3), (1, 1)] {
+        for (places, answered) in [(4, DEBTORS_SEQUELS + 1), (1, 1)] {
             let lane = |_: &Parts| Lane::Intake { has_sequel: true };
             let router = Router::new().fallback(async || "<>");
             let connection = connection_among(places, router, lane, Handle::current());

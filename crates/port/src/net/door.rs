@@ -450,7 +450,7 @@ mod tests {
 
     fn door(season: Season) -> Door {
         let route = |_: &mut _, _| Route {
-            router: Router::new(),
+            handler: Router::new().into(),
             lane: Lane::Peer,
             body: RequestBody::Whole(0),
         };

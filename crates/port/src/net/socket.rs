@@ -27,6 +27,11 @@ const LEAST_READ: usize = 512;
 /// A reader has moved once it has taken this much. If any answer counted, connections that only chatter would
 /// outlast every download.
 const READERS_STEP: usize = 16 << 10;
+/// A connection is small only if its client has sent no more than this since it was last small. TLS keeps a record
+/// until all of it has come, and a client could send most of one behind its request.
+const MAX_READ_BEFORE_REST: usize = 4 << 10;
+/// A last write of up to this length waits for the end of TLS and of TCP, so that all three share a packet.
+const SHORT_WRITE: usize = 8 << 10;
 
 /// What a connection's socket and its requests share.
 pub(super) struct Meter {
@@ -37,6 +42,10 @@ pub(super) struct Meter {
     is_reader: AtomicBool,
     /// What has been written since the connection last counted as having moved.
     written: AtomicUsize,
+    is_next_write_last: AtomicBool,
+    is_resting: AtomicBool,
+    /// What has been read since the connection last rested.
+    read: AtomicUsize,
 }
 
 pub(super) struct Metered<S> {
@@ -46,17 +55,31 @@ pub(super) struct Metered<S> {
     is_stalled: bool,
     /// Makes closing the socket discard what it has not sent.
     discard: fn(&S),
+    /// Makes the socket send no part of a packet until it is shut down.
+    cork: fn(&S),
 }
 
 impl Metered<TcpStream> {
     pub(super) fn new(socket: TcpStream, meter: Arc<Meter>) -> Self {
         let discard =
             |socket: &TcpStream| _ = SockRef::from(socket).set_linger(Some(Duration::ZERO));
-        Self { socket, meter, is_stalled: false, discard }
+        let cork = |socket: &TcpStream| _ = SockRef::from(socket).set_tcp_cork(true);
+        Self { socket, meter, is_stalled: false, discard, cork }
     }
 }
 
 impl<S> Metered<S> {
+    #[cfg(test)]
+    pub(super) fn without_options(socket: S, meter: Arc<Meter>) -> Self {
+        Self { socket, meter, is_stalled: false, discard: |_| {}, cork: |_| {} }
+    }
+
+    fn before_write(&self, len: usize) {
+        if self.meter.is_next_write_last.swap(false, Relaxed) && len <= SHORT_WRITE {
+            (self.cork)(&self.socket);
+        }
+    }
+
     fn wrote(&mut self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         self.is_stalled = written.is_pending();
         if let Poll::Ready(Ok(len)) = written {
@@ -77,12 +100,15 @@ impl<S> Drop for Metered<S> {
 
 impl Meter {
     pub(super) fn new(place: Place) -> Arc<Self> {
-        let (is_reader, written) = Default::default();
+        let (is_reader, written, is_next_write_last, is_resting, read) = Default::default();
         Arc::new(Self {
             place: Arc::new(place).into(),
             allowance: HEAD_BYTES.into(),
             is_reader,
             written,
+            is_next_write_last,
+            is_resting,
+            read,
         })
     }
 
@@ -98,6 +124,31 @@ impl Meter {
     /// Lets the client send a body of this length, with its framing, and then another head.
     pub(super) fn allow_body(&self, bytes: usize) {
         self.allowance.store(bytes.saturating_mul(2).saturating_add(HEAD_BYTES), Relaxed);
+    }
+
+    /// Says that the next write ends the connection's last answer.
+    pub(super) fn expect_last_write(&self) {
+        self.is_next_write_last.store(true, Relaxed);
+    }
+
+    /// Takes only part of a place until the client next sends, if the connection is small.
+    pub(super) fn rest(&self) {
+        if self.read.load(Relaxed) <= MAX_READ_BEFORE_REST {
+            self.read.store(0, Relaxed);
+            self.is_resting.store(true, Relaxed);
+            self.place.lock().rest();
+        }
+    }
+
+    pub(super) fn is_resting(&self) -> bool {
+        self.is_resting.load(Relaxed)
+    }
+
+    fn has_read(&self, len: usize) {
+        self.read.fetch_add(len, Relaxed);
+        if len > 0 && self.is_resting.swap(false, Relaxed) {
+            self.place.lock().wake(Instant::now());
+        }
     }
 
     fn wrote(&self, len: usize, now: Instant) {
@@ -120,8 +171,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
             return Poll::Ready(Err(io::ErrorKind::QuotaExceeded.into()));
         }
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        let counted = LEAST_READ.max(buffer.filled().len() - before);
-        self.meter.allowance.store(left.saturating_sub(counted), Relaxed);
+        let len = buffer.filled().len() - before;
+        self.meter.allowance.store(left.saturating_sub(len.max(LEAST_READ)), Relaxed);
+        self.meter.has_read(len);
         Poll::Ready(Ok(()))
     }
 }
@@ -132,6 +184,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.before_write(bytes.len());
         let written = Pin::new(&mut self.socket).poll_write(context, bytes);
         self.wrote(written)
     }
@@ -141,6 +194,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.before_write(slices.iter().map(|slice| slice.len()).sum());
         let written = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
         self.wrote(written)
     }
@@ -166,7 +220,7 @@ async fn a_client_that_sends_a_byte_at_a_time_is_soon_cut_off() {
     use super::{accounts::Standing, table::Table};
 
     let meter = Meter::new(Table::new(1).take(Standing::Fresh, Instant::now()).unwrap());
-    let mut socket = Metered { socket: &[0; 1000][..], meter, is_stalled: false, discard: |_| {} };
+    let mut socket = Metered::without_options(&[0; 1000][..], meter);
     for _ in 0..HEAD_BYTES / LEAST_READ {
         socket.read_u8().await.unwrap();
     }
@@ -191,4 +245,26 @@ fn a_download_outlasts_readers_that_only_chatter() {
     let _newcomer = table.take(Standing::Doubtful, start + Duration::from_secs(2)).unwrap();
     let is_evicted = |meter: Arc<Meter>| meter.place().evicted().now_or_never().is_some();
     assert_eq!([download, chatter].map(is_evicted), [false, true]);
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_short_last_answer_shares_its_packet_with_the_end_of_the_connection() {
+    use tokio::{io::AsyncWriteExt, net::TcpListener};
+
+    use super::{accounts::Standing, table::Table, tcp_info::tcp_info};
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let meter = Meter::new(Table::new(1).take(Standing::Fresh, Instant::now()).unwrap());
+    let mut socket = Metered::new(listener.accept().await.unwrap().0, meter.clone());
+    let packets_sent = |socket: &Metered<_>| tcp_info(&socket.socket).unwrap().tcpi_data_segs_out;
+    socket.write_all(b"an earlier answer").await.unwrap();
+    assert_eq!(packets_sent(&socket), 1);
+    meter.expect_last_write();
+    socket.socket.set_nodelay(true).unwrap();
+    socket.write_all(b"the last answer, and ").await.unwrap();
+    socket.write_all(b"the end of TLS").await.unwrap();
+    socket.shutdown().await.unwrap();
+    assert_eq!(packets_sent(&socket), 2);
 }

@@ -2,6 +2,8 @@
 //!
 //! At the limit, a new connection evicts the one that has waited longest for its own client. An address of better
 //! standing gets a few seconds' grace in that comparison.
+//!
+//! A connection that rests between a member's requests holds no buffers of HTTP, and takes only part of a place.
 
 use std::{
     collections::BTreeMap,
@@ -12,8 +14,10 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::accounts::Standing;
+use super::{accounts::Standing, door::connection_limit};
 
+/// So many resting connections share one place.
+const RESTING_PER_PLACE: usize = 4;
 /// An evicted connection holds its descriptor until its task has run. Beyond the limit, one in this many may be
 /// such connections.
 const LEAVING_SHARE: usize = 8;
@@ -25,6 +29,8 @@ const UNUSED: Duration = Duration::from_secs(30);
 
 pub(super) struct Table {
     capacity: usize,
+    /// However many of them rest, each connection takes a file.
+    most_open: usize,
     freed: Notify,
     places: Mutex<Places>,
 }
@@ -37,6 +43,7 @@ struct Places {
     /// Evicted connections count until they have closed.
     open: usize,
     leaving: usize,
+    resting: usize,
     tickets: u64,
     /// The connections that wait for their clients, the next to be evicted first.
     idle: BTreeMap<Rank, Idler>,
@@ -62,6 +69,7 @@ pub(super) enum Progress {
 struct Idler {
     standing: Standing,
     progress: Progress,
+    is_resting: bool,
     evicted: Arc<Notify>,
 }
 
@@ -90,9 +98,44 @@ fn grace(standing: Standing) -> Duration {
     })
 }
 
+impl Places {
+    /// The places of `connections`, which include all that rest.
+    fn taken_by(&self, connections: usize) -> usize {
+        connections - self.resting + self.resting.div_ceil(RESTING_PER_PLACE)
+    }
+
+    fn unlist(&mut self, rank: Rank) -> Option<Idler> {
+        self.idle.remove(&rank).inspect(|idler| self.resting -= usize::from(idler.is_resting))
+    }
+
+    fn evict_first(&mut self, now: Instant) -> Option<()> {
+        let rank @ (grace_ends, _) = *self.idle.keys().next()?;
+        let Idler { standing, progress, evicted, .. } = self.unlist(rank)?;
+        evicted.notify_one();
+        self.leaving += 1;
+        let silence = (now + grace(standing)).saturating_duration_since(grace_ends);
+        if silence < UNDER_WAY {
+            self.cut_short.push(standing);
+        }
+        self.has_cut_a_start |= match progress {
+            Progress::Connecting | Progress::Asking => true,
+            Progress::Connected => silence < UNUSED,
+            Progress::Answered => false,
+        };
+        Some(())
+    }
+}
+
 impl Table {
     pub(super) fn new(capacity: usize) -> Arc<Self> {
-        Arc::new(Self { capacity, freed: Notify::new(), places: Mutex::default() })
+        // A third of the files is for the board and the disk, and `capacity` more for the rest of the port.
+        let files = (2 * connection_limit(usize::MAX, 3)).saturating_sub(capacity);
+        Self::with_files(capacity, files)
+    }
+
+    fn with_files(capacity: usize, files: usize) -> Arc<Self> {
+        let most_open = files.max(capacity);
+        Arc::new(Self { capacity, most_open, freed: Notify::new(), places: Mutex::default() })
     }
 
     /// Waits until enough evicted connections have closed.
@@ -104,7 +147,15 @@ impl Table {
 
     /// Whether a quarter of the places are free.
     pub(super) fn has_room_to_spare(&self) -> bool {
-        4 * self.places.lock().open <= 3 * self.capacity
+        let places = self.places.lock();
+        4 * places.taken_by(places.open) <= 3 * self.capacity
+            && 4 * places.open <= 3 * self.most_open
+    }
+
+    /// Whether it is too full, with so many more connections.
+    fn overflows(&self, places: &Places, newcomers: usize) -> bool {
+        let staying = places.open - places.leaving + newcomers;
+        staying > self.most_open || places.taken_by(staying) > self.capacity
     }
 
     fn has_many_leaving(&self, places: &Places) -> bool {
@@ -115,27 +166,15 @@ impl Table {
     pub(super) fn take(self: &Arc<Self>, standing: Standing, now: Instant) -> Option<Place> {
         {
             let mut places = self.places.lock();
-            if places.open - places.leaving >= self.capacity {
-                if self.has_many_leaving(&places) {
-                    return None;
-                }
-                let oldest = places.idle.first_entry()?;
-                let (grace_ends, _) = *oldest.key();
+            if self.overflows(&places, 1) && self.has_many_leaving(&places) {
+                return None;
+            }
+            while self.overflows(&places, 1) {
+                let (&(grace_ends, _), _) = places.idle.first_key_value()?;
                 if grace_ends > now + grace(standing) {
                     return None;
                 }
-                let Idler { standing: stood, progress, evicted } = oldest.remove();
-                evicted.notify_one();
-                places.leaving += 1;
-                let silence = (now + grace(stood)).saturating_duration_since(grace_ends);
-                if silence < UNDER_WAY {
-                    places.cut_short.push(stood);
-                }
-                places.has_cut_a_start |= match progress {
-                    Progress::Connecting | Progress::Asking => true,
-                    Progress::Connected => silence < UNUSED,
-                    Progress::Answered => false,
-                };
+                places.evict_first(now)?;
             }
             places.open += 1;
         }
@@ -162,7 +201,7 @@ impl Place {
     pub(super) fn waits_for_node(&self) {
         let mut state = self.state.lock();
         if let State::Idle(rank, _) = *state {
-            let was_listed = self.table.places.lock().idle.remove(&rank).is_some();
+            let was_listed = self.table.places.lock().unlist(rank).is_some();
             *state = if was_listed { State::Busy } else { State::Evicted };
         }
     }
@@ -176,7 +215,7 @@ impl Place {
             places.tickets += 1;
             let rank = (now + grace(standing), places.tickets);
             let (progress, evicted) = (*self.progress.lock(), self.evicted.clone());
-            places.idle.insert(rank, Idler { standing, progress, evicted });
+            places.idle.insert(rank, Idler { standing, progress, is_resting: false, evicted });
             *state = State::Idle(rank, standing);
         }
     }
@@ -190,6 +229,25 @@ impl Place {
         {
             idler.progress = *progress;
         }
+    }
+
+    /// Marks a connection that waits for its client as small. Its rank stays.
+    pub(super) fn rest(&self) {
+        let State::Idle(rank, _) = *self.state.lock() else { return };
+        let places = &mut *self.table.places.lock();
+        if let Some(idler) = places.idle.get_mut(&rank) {
+            places.resting += usize::from(!std::mem::replace(&mut idler.is_resting, true));
+        }
+    }
+
+    /// Gives a resting connection a whole place again, from those that have been idle longest. It may be among them.
+    pub(super) fn wake(&self, now: Instant) {
+        let State::Idle(rank, _) = *self.state.lock() else { return };
+        let places = &mut *self.table.places.lock();
+        if let Some(idler) = places.idle.get_mut(&rank) {
+            places.resting -= usize::from(std::mem::take(&mut idler.is_resting));
+        }
+        while self.table.overflows(places, 0) && places.evict_first(now).is_some() {}
     }
 
     /// Notes that the client has taken more of an answer, so that a long download does not count as idle.
@@ -238,6 +296,33 @@ mod tests {
             assert_eq!(is_evicted(place), number < 10, "{number}");
         }
         assert_eq!(table.take_cut_short(), [Standing::Fresh; 10]);
+    }
+
+    #[test]
+    fn four_resting_connections_share_a_place_as_far_as_there_are_files() {
+        for (files, kept) in [(1000, 37), (20, 20), (5, 10)] {
+            let (table, now) = (Table::with_files(10, files), Instant::now());
+            let mut taken = Vec::new();
+            for _ in 0..200 {
+                taken.push(table.take(Standing::Fresh, now).unwrap());
+                taken.last().unwrap().rest();
+                taken.retain(|place| !is_evicted(place));
+            }
+            assert!((kept - 3..=kept).contains(&taken.len()), "{} with {files}", taken.len());
+        }
+    }
+
+    #[test]
+    fn resting_connections_that_all_speak_at_once_get_no_more_places_than_there_are() {
+        let (table, now) = (Table::with_files(10, 1000), Instant::now());
+        let rested = |_| table.take(Standing::Fresh, now).inspect(Place::rest).unwrap();
+        let taken = Vec::from_iter((0..36).map(rested));
+        taken.iter().for_each(|place| place.wake(now));
+        let kept = Vec::from_iter((0..36).filter(|&number| !is_evicted(&taken[number])));
+        assert_eq!(kept, Vec::from_iter(26..36));
+        drop(taken);
+        let places = table.places.lock();
+        assert_eq!((places.open, places.leaving, places.resting), (0, 0, 0));
     }
 
     #[test]

@@ -101,7 +101,9 @@ impl RunningRound {
     pub(super) fn list(&mut self) {
         let (node, wiring, site) = (&self.node, &self.common.wiring, &self.common.resources.site);
         let traffic = Arc::new(http::Traffic::new());
-        let public = wiring.public(http::router(node, site, traffic.clone()), node);
+        let mut public = http::router(node, site, traffic.clone());
+        public.router = wiring.public(public.router, node);
+        public.shortcut.take_if(|_| !wiring.allows_shortcuts());
         let blobs =
             transfer::router(node.core.clone(), node.files.clone(), node.fetcher.arriving());
         let signer = node.clone();

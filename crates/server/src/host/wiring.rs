@@ -52,6 +52,11 @@ pub trait Wiring: Send + Sync {
         router
     }
 
+    /// Whether members' requests may go straight to their handlers, and so past what [`public`](Self::public) adds.
+    fn allows_shortcuts(&self) -> bool {
+        false
+    }
+
     /// A round's routes on the port where other nodes fetch blobs.
     fn blobs(&self, router: Router, node: &Arc<Node>) -> Router {
         router
@@ -61,4 +66,8 @@ pub trait Wiring: Send + Sync {
 /// The wiring of `parmix serve`, which changes nothing.
 pub(super) struct Plain;
 
-impl Wiring for Plain {}
+impl Wiring for Plain {
+    fn allows_shortcuts(&self) -> bool {
+        true
+    }
+}

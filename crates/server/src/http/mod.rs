@@ -29,6 +29,7 @@ mod record;
 mod register;
 mod register_routes;
 mod results;
+mod shortcuts;
 mod site;
 mod trouble_log;
 mod turnout;
@@ -61,7 +62,7 @@ use parmix_core::{
     ledger::{Admission, Decision},
 };
 use parmix_crypto::MemberId;
-use parmix_port::net::{Accounts, Cost, Origin, Permit, Quota, connection_limit};
+use parmix_port::net::{Accounts, Cost, Handler, Origin, Permit, Quota, connection_limit};
 use parmix_protocol::{Entry, GiveUp, Signed, Statement};
 pub(crate) use register_routes::serve_register;
 pub(crate) use site::{Listed, Served, Site};
@@ -182,7 +183,7 @@ fn say_if_plain(mut response: Response) -> Response {
 }
 
 /// One round's routes.
-pub(crate) fn router(node: &Arc<Node>, site: &Site, traffic: Arc<Traffic>) -> Router {
+pub(crate) fn router(node: &Arc<Node>, site: &Site, traffic: Arc<Traffic>) -> Handler {
     // A connection whose request is being handled cannot be evicted, so submissions may take only part of the
     // connections.
     let submitting = site.limits.connections * 3 / 4;
@@ -213,8 +214,8 @@ pub(crate) fn router(node: &Arc<Node>, site: &Site, traffic: Arc<Traffic>) -> Ro
     let router = Router::from(routes())
         .route("/", get(pages::public))
         .route_layer(middleware::from_fn_with_state(api.clone(), pace_and_count))
-        .with_state(api);
-    for_the_public(router)
+        .with_state(api.clone());
+    Handler { router: for_the_public(router), shortcut: Some(api) }
 }
 
 async fn pace_and_count(

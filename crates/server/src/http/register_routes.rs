@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::{Router, routing::get};
 use parmix_budget::memory::Budget;
+use parmix_port::net::Handler;
 use tokio::task::JoinSet;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -25,8 +26,9 @@ pub(crate) fn serve_register(
     let api = Arc::new(RegisterApi::new(node.clone(), site.limits.clone(), budget, changing));
     tasks.spawn(opening::follow(api.clone(), site.clone()));
     tasks.spawn(super::approvals::keep_logging(node.clone()));
-    let router = Router::from(routes()).route("/", get(pages::public)).with_state(api);
-    site.list_register(ServedRegister { node: node.clone(), public: for_the_public(router) })
+    let router = Router::from(routes()).route("/", get(pages::public)).with_state(api.clone());
+    let public = Handler { router: for_the_public(router), shortcut: Some(api) };
+    site.list_register(ServedRegister { node: node.clone(), public })
 }
 
 pub(super) fn routes() -> OpenApiRouter<Arc<RegisterApi>> {

@@ -21,8 +21,8 @@ use parmix_core::closing::timers::PAUSE;
 use parmix_crypto::RoundId;
 use parmix_port::{
     net::{
-        Access, Accounts, InCredit, Lane, Origin, RequestBody, Rights, Route, Season, Service,
-        Shed, Spare, report_stalls,
+        Access, Accounts, Handler, InCredit, Lane, Origin, RequestBody, Rights, Route, Season,
+        Service, Shed, Spare, report_stalls,
     },
     tls::Certificate,
 };
@@ -98,14 +98,14 @@ pub(crate) struct Site {
 /// A running register's routes.
 pub(super) struct ServedRegister {
     pub node: Arc<RegisterNode>,
-    pub public: Router,
+    pub public: Handler,
 }
 
 /// A running round's routes.
 pub(crate) struct Served {
     pub round: Arc<Round>,
     pub node: Arc<Node>,
-    pub public: Router,
+    pub public: Handler,
     pub blobs: Router,
     pub traffic: Arc<super::Traffic>,
 }
@@ -365,15 +365,17 @@ impl Site {
 
     /// What the public port does, where `own` are the host's routes.
     pub(super) fn public_with(self: &Arc<Self>, own: Router) -> Service {
-        let (site, finder) =
-            (self.clone(), Finder::new(self.clone(), own, |served| &served.public, for_the_public));
+        let (site, finder) = (
+            self.clone(),
+            Finder::new(self.clone(), own, |served| served.public.clone(), for_the_public),
+        );
         let (no_bundles, no_metrics) = (forbidden(NO_BUNDLES), forbidden(NO_METRICS));
         let (uplink, host) = (Arc::new(Uplink::new(self.access.readers_mbit_s)), self.clone());
         let shares = Shares { uplink, read: Read::Other, need: Arc::new(move || host.need()) };
         let routes = move |head: &mut Parts, rights: Rights| {
-            let (scope, router) = finder.find(head);
+            let (scope, handler) = finder.find(head);
             let read = Read::of(head.uri.path(), matches!(scope, Scope::Round { .. }));
-            let route = |lane, body| Route { router, lane, body };
+            let route = |lane, body| Route { handler, lane, body };
             let may_read_metrics =
                 rights.is_monitor || (rights.is_local && !site.has_unnamed_proxy);
             let (last, no_body) = (Lane::Intake { has_sequel: false }, RequestBody::Whole(0));
@@ -382,13 +384,13 @@ impl Site {
             let has_sequel = parameters.clone().any(|it| it == "keep");
             let chosen = match (scope, &head.method, head.uri.path()) {
                 (_, _, "/metrics") if !may_read_metrics => {
-                    Route { router: no_metrics.clone(), lane: Lane::Reading, body: no_body }
+                    Route { handler: no_metrics.clone(), lane: Lane::Reading, body: no_body }
                 }
                 (Scope::Round { .. }, &Method::POST, "/v1/bundles") if rights.may_send_bundles => {
                     route(Lane::Intake { has_sequel: true }, RequestBody::Whole(bundle::MOST_BYTES))
                 }
                 (Scope::Round { .. }, &Method::POST, "/v1/bundles") => Route {
-                    router: no_bundles.clone(),
+                    handler: no_bundles.clone(),
                     lane: last,
                     body: RequestBody::Ignored(bundle::MOST_BYTES),
                 },
@@ -474,12 +476,12 @@ impl Site {
         let finder = Finder::new(
             self.clone(),
             self.exchange.router(),
-            |served| &served.blobs,
+            |served| served.blobs.clone().into(),
             |router| router,
         );
         let routes = move |head: &mut Parts, _| {
-            let (_, router) = finder.find_round(head);
-            Route { router, lane: Lane::Peer, body: RequestBody::Whole(0) }
+            let (_, handler) = finder.find_round(head);
+            Route { handler, lane: Lane::Peer, body: RequestBody::Whole(0) }
         };
         Service {
             routes: Arc::new(routes),
@@ -550,9 +552,9 @@ fn is_look_up(path: &str) -> bool {
     path.contains("/v1/members/") || path.ends_with("/v1/key")
 }
 
-fn forbidden(why: &'static str) -> Router {
+fn forbidden(why: &'static str) -> Handler {
     let answer = async move || (StatusCode::FORBIDDEN, Json(Problem { error: why.to_owned() }));
-    for_the_public(Router::new().fallback(answer))
+    for_the_public(Router::new().fallback(answer)).into()
 }
 
 /// The longest body of a POST, other than a bundle.

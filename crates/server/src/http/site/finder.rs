@@ -11,6 +11,7 @@ use axum::{
     http::{StatusCode, Uri, request::Parts},
     response::{IntoResponse, Redirect, Response},
 };
+use parmix_port::net::Handler;
 use tower::ServiceExt;
 
 use super::{Served, Site, longest_body};
@@ -42,10 +43,10 @@ pub(super) enum Scope {
 #[derive(Clone)]
 struct Awaited(String);
 
-/// Finds the router of a request on one port.
+/// Finds the handler of a request on one port.
 pub(super) struct Finder {
     site: Arc<Site>,
-    of_round: fn(&Served) -> &Router,
+    of_round: fn(&Served) -> Handler,
     own: Router,
     no_round: Router,
     no_register: Router,
@@ -58,7 +59,7 @@ impl Finder {
     pub(super) fn new(
         site: Arc<Site>,
         own: Router,
-        of_round: fn(&Served) -> &Router,
+        of_round: fn(&Served) -> Handler,
         with_layers: fn(Router) -> Router,
     ) -> Self {
         let say = |answer: Unavailable| {
@@ -72,7 +73,7 @@ impl Finder {
         let (host, loading) = (site.clone(), say(LOADING));
         let from_disk = async move |Extension(Awaited(name)), request: Request| {
             let served = host.await_round(&name).await;
-            let router = served.map_or(loading, |served| of_round(&served).clone());
+            let router = served.map_or(loading, |served| of_round(&served).router);
             router.oneshot(request).await.into_response()
         };
         let (no_round, no_register) = (say(NO_SUCH_ROUND), say(NO_SUCH_REGISTER));
@@ -81,32 +82,32 @@ impl Finder {
     }
 
     /// If the request is for a round that is served, this takes the round's name off its path.
-    pub(super) fn find_round(&self, head: &mut Parts) -> (Scope, Router) {
+    pub(super) fn find_round(&self, head: &mut Parts) -> (Scope, Handler) {
         let Some((name, rest)) = named(&head.uri, "/rounds/") else {
-            return (Scope::Host, self.own.clone());
+            return (Scope::Host, self.own.clone().into());
         };
         let on_disk = self.site.on_disk(&name).inspect(|round| round.note_read());
         let served = self.site.round(&name);
         let is_called = served.as_ref().is_some_and(|it| it.round.manifest().series.is_some());
-        let (longest_body, router) = match (served, on_disk) {
-            (Some(served), _) => (longest_body(&served.round), (self.of_round)(&served).clone()),
+        let (longest_body, handler) = match (served, on_disk) {
+            (Some(served), _) => (longest_body(&served.round), (self.of_round)(&served)),
             (None, Some(round)) => {
                 head.extensions.insert(Awaited(name));
-                (round.longest_body, self.from_disk.clone())
+                (round.longest_body, self.from_disk.clone().into())
             }
-            (None, None) => return (Scope::Absent, self.no_round.clone()),
+            (None, None) => return (Scope::Absent, self.no_round.clone().into()),
         };
-        self.enter(head, rest, Scope::Round { longest_body, is_called }, router)
+        self.enter(head, rest, Scope::Round { longest_body, is_called }, handler)
     }
 
     /// The same for a round or a register.
-    pub(super) fn find(&self, head: &mut Parts) -> (Scope, Router) {
+    pub(super) fn find(&self, head: &mut Parts) -> (Scope, Handler) {
         let Some((name, rest)) = named(&head.uri, "/registers/") else {
             return self.find_round(head);
         };
         match self.site.register(&name) {
             Some(served) => self.enter(head, rest, Scope::Register, served.public.clone()),
-            None => (Scope::Absent, self.no_register.clone()),
+            None => (Scope::Absent, self.no_register.clone().into()),
         }
     }
 
@@ -115,11 +116,11 @@ impl Finder {
         head: &mut Parts,
         rest: Option<Uri>,
         scope: Scope,
-        router: Router,
-    ) -> (Scope, Router) {
-        let Some(rest) = rest else { return (Scope::Host, self.to_page.clone()) };
+        handler: Handler,
+    ) -> (Scope, Handler) {
+        let Some(rest) = rest else { return (Scope::Host, self.to_page.clone().into()) };
         head.uri = rest;
-        (scope, router)
+        (scope, handler)
     }
 }
 
