@@ -22,4 +22,4 @@
 
 **What the board shows.** How many addresses a write has changed, up to 16. The mask comes from the issuer's seed, so a second issuer cannot read the notes, and nobody can after the last `parmix forget`.
 
-**Across a change of bodies** the desk reads the boards of the line backwards, until it meets a token that it knows. A board with fewer than M − T answering servers counts as unknown.
+**Across a change of bodies** the desk reads the boards of the line backwards, until it meets a token that it knows. An old board with fewer than M − T answering servers counts as unknown, though the notes of those that do answer still hold their members' codes back.

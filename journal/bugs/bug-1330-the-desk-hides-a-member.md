@@ -10,6 +10,8 @@
 
 **Cost.** Most searches by name now also run the slower search for similar ones. That was not timed.
 
-**Tests.** Two cases `bug_1330_*`.
+A column "Full Name" or "Member Name" now stands for `name` in letters and mails, as it did for the desk.
 
-**Left.** A column "Full Name" still gives letters with no name, and the warning comes late. Errors in a list of delegates still point to a step that a later vote lacks. A removed member looks like any other in a search. The similar search misses some spellings, such as Kathryn for Catherine. None of these has a case.
+**Tests.** Three cases `bug_1330_*`.
+
+**Left.** The warning of a list with no column of names comes late. Errors in a list of delegates still point to a step that a later vote lacks. A removed member looks like any other in a search. The similar search misses some spellings, such as Kathryn for Catherine. None of these has a case.

@@ -13,3 +13,5 @@
 **Tests.** The case `bug_1410_*`.
 
 **Left.** One person with two quite different names, and no address in common, still draws only the warning. Hidden rows and footers that fit the count were not tried.
+
+Such rows are just what two members 01041 and 1041 of one export look like, so only refusing every such pair would end it. That would shut out lists which 0.6.0 takes, with no way out but new ids. A pair at one address under unusual headings was [bug 1696](bug-1696-an-address-under-other-headings.md).

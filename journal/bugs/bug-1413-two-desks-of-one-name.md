@@ -14,4 +14,4 @@ A random part in each copy's name was the other way. It would end the guarantee 
 
 **Tests.** The case `bug_1413_*`.
 
-**Left.** Two such desks that ask within one block both get the receipt. A clerk who asks again against the advice hears HAND OUT.
+**Left.** Two such desks that ask within one block both get the receipt, and that case is expected to fail. A clerk who asks again against the advice hears HAND OUT.

@@ -15,3 +15,5 @@ That gap is open, and its case is expected to fail: the first issuer's move revo
 
 **Designed on 2027-01-10, and not built.** If the issuer who made the mistake adds first, the other's move fills the new slot and voids the old one at once, and the board allows that today.
 But the first issuer's desk would then have to refuse the order that 0.5.0's guide gives, and to follow the second's offer, with no tester left to try it. Keeping the order takes a new rule in both verifiers.
+
+**Tried again the same day.** The reversed order needs more than the desks. A look-up lists only the slots that the *first* issuer has given a pseudonym, so neither desk can see an offer by the second, and each tells a repeat by the first issuer's request. So the nodes' answer would have to change too, and a new desk could not work with nodes of 0.6.0. We stopped there, since no vote is lost or doubled: the member waits for the second addition.

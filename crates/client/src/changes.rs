@@ -4,8 +4,13 @@ use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use futures::future::join_all;
 use parmix_api::roll::{CHANGES_PER_PAGE, TOKENS_PER_PAGE};
-use parmix_protocol::{IssuerId, SignedChange, register::Serial};
+use parmix_protocol::{
+    IssuerId, SignedChange,
+    register::{MAX_SERIAL, Serial},
+};
+use tokio::time::timeout;
 
 use crate::{
     Error, NodeError, RegisterClient,
@@ -42,8 +47,26 @@ impl RegisterClient {
 
     /// The token of each of an issuer's serials, in board order and as surely as [`changes`](Self::changes).
     pub async fn tokens(&self, issuer: IssuerId) -> Result<Vec<[u8; 16]>, Error> {
-        let path = |read| format!("/v1/tokens?issuer={}&from={read}", issuer.index());
-        self.list(path, TOKENS_PER_PAGE).await
+        self.list(|read| tokens_path(issuer, read), TOKENS_PER_PAGE).await
+    }
+
+    /// The same as each server that answers gives it, with nobody to vouch for it.
+    pub async fn unvouched_tokens(&self, issuer: IssuerId) -> Vec<Vec<[u8; 16]>> {
+        let of_server = async |server: &Endpoint| {
+            let mut tokens = Vec::new();
+            while tokens.len().is_multiple_of(TOKENS_PER_PAGE) && tokens.len() < MAX_SERIAL as usize
+            {
+                let bytes = server.get(&tokens_path(issuer, tokens.len()), SMALL).await.ok()?;
+                let page: Vec<[u8; 16]> = borsh::from_slice(&bytes).ok()?;
+                if page.is_empty() {
+                    break;
+                }
+                tokens.extend(page);
+            }
+            Some(tokens)
+        };
+        let lists = self.servers().map(|it| timeout(self.options.patience, of_server(it)));
+        join_all(lists).await.into_iter().flatten().flatten().collect()
     }
 
     /// A list that only grows. `path` names the page that follows so many items.
@@ -70,6 +93,10 @@ impl RegisterClient {
             }
         }
     }
+}
+
+fn tokens_path(issuer: IssuerId, from: usize) -> String {
+    format!("/v1/tokens?issuer={}&from={from}", issuer.index())
 }
 
 /// The servers' answers about one page of a list that only grows. They need never be alike, so a busy desk holds up no

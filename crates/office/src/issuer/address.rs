@@ -42,7 +42,7 @@ impl Address {
     /// The columns that the plan names, or else those with the usual headings, in the list's order. One that the
     /// letter's template prints by itself in the envelope's `window` is not printed a second time.
     pub fn of(plan: &Plan, table: &Table, window: &str) -> Result<Self> {
-        let name = table.headings().iter().position(|it| same(it, "name"));
+        let name = name_column(table.headings());
         // Bare ids, as typed at the help desk, have no address.
         if let Some(named) = plan.address_columns.as_ref().filter(|_| table.headings().len() > 1) {
             return Ok(Self {
@@ -76,6 +76,13 @@ impl Address {
         let cells = self.columns.iter().map(|&column| row.cell(column).trim());
         Vec::from_iter(cells.filter(|cell| !cell.is_empty())).join("\n")
     }
+}
+
+/// The column of the name to which a letter or a mail is addressed.
+pub fn name_column(headings: &[String]) -> Option<usize> {
+    let is_whole_name =
+        |heading: &String| ["fullname", "membername"].contains(&&*skeleton(heading));
+    headings.iter().position(|it| same(it, "name")).or(headings.iter().position(is_whole_name))
 }
 
 /// Whether a heading is that of a line of an address, in a list with these `headings`.
@@ -121,7 +128,8 @@ pub fn refuse_unsure_state(plan: &Plan, headings: &[String]) -> Result<()> {
 /// Refuses a workbook in which a name or an address would not reach a letter or a printer as the sheet shows it.
 pub fn require_as_shown(plan: &Plan, table: &Table) -> Result<()> {
     let (headings, postal) = (table.headings(), postal_columns(plan, table.headings()));
-    let used = (0..).zip(headings).filter(|(at, it)| postal.contains(at) || same(it, "name"));
+    let name = name_column(headings);
+    let used = (0..).zip(headings).filter(|(at, _)| postal.contains(at) || Some(*at) == name);
     used.into_iter().try_for_each(|(_, heading)| table.require_as_shown(heading))
 }
 

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     Folder, Refusal,
-    board::{self, Board},
+    board::{self, Board, Said},
     log::{self, Log, Step},
     output::count,
     plan::Plan,
@@ -173,13 +173,28 @@ impl Counter {
         let (mut client, mut missed) = (self.register.clone(), Vec::new());
         loop {
             let (register, board) = (client.register().clone(), Board::of(client.register())?);
-            // The nodes of an earlier register may be gone for good, and those of release 0.6.0 give no tokens.
-            if board.last_serials(issuer).await.len() < register.approvals_needed() {
+            let after_last_known = |mut tokens: Vec<Token>| {
+                let last_known = tokens.iter().rposition(|token| known.contains(token));
+                (tokens.split_off(last_known.map_or(0, |place| place + 1)), last_known)
+            };
+            // The nodes of release 0.6.0 give no tokens, and those of an earlier register may be gone for good.
+            let is_readable = match register.id() == self.register.register().id() {
+                true => board.ask(|status| status.serials.is_empty()).await != Said::Agreed(true),
+                false => board.last_serials(issuer).await.len() >= register.approvals_needed(),
+            };
+            if !is_readable {
+                // One server's word is enough to hold a code back. The longest list is the latest.
+                let lists = board.0.unvouched_tokens(issuer).await.into_iter();
+                let mut lists = Vec::from_iter(lists.map(|tokens| after_last_known(tokens).0));
+                let is_note =
+                    |token: &Token| Note::of(*token, self.desk().issuer()) != Note::Unknown;
+                lists.iter_mut().for_each(|tokens| tokens.retain(is_note));
+                lists.sort_by_key(Vec::len);
+                missed.splice(..0, lists.concat());
                 return Ok((missed, false));
             }
-            let mut tokens = client.tokens(issuer).await?;
-            let last_known = tokens.iter().rposition(|token| known.contains(token));
-            missed.splice(..0, tokens.split_off(last_known.map_or(0, |place| place + 1)));
+            let (tokens, last_known) = after_last_known(client.tokens(issuer).await?);
+            missed.splice(..0, tokens);
             if last_known.is_some() || register.parent().is_none() {
                 return Ok((missed, true));
             }

@@ -162,7 +162,8 @@ pub fn check_addresses(plan: &Plan, list: &impl Chunks) -> Result<()> {
         return Ok(());
     }
     let (layout, table) = (Layout::new(plan, list.head())?, list.head());
-    if address::prints(&layout.template, "name") && table.position("name")?.is_none() {
+    if address::prints(&layout.template, "name") && address::name_column(table.headings()).is_none()
+    {
         folder.say(
             "Warning: the list has no column \"name\", so the printed letters show only each member's id."
         );
@@ -202,14 +203,15 @@ pub fn preview(plan: &Plan, list: &impl Chunks) -> Result<String> {
     // Merged cells and a formula that failed leave a letter with nowhere to go.
     let faulty = places(list, |row| address.is_faulty(row), keep_first)?;
     let Some(row) = first.row(0) else { return Ok(String::new()) };
-    let mut left_out = Vec::new();
+    let (mut left_out, name) = (Vec::new(), address::name_column(first.headings()));
     for (at, heading) in first.headings().iter().enumerate() {
         let is_used = address.has(at)
+            || (Some(at) == name && address::prints(&template, "name"))
             || address::prints(&template, heading)
             || names::same(heading, &plan.id_column);
         left_out.extend((!is_used && !is_blank(heading)).then(|| format!("{heading:?}")));
     }
-    let name = first.position("name")?.map_or("", |at| row.cell(at));
+    let name = name.map_or("", |at| row.cell(at));
     let lines = format!("{name}\n{}", address.lines(row));
     let lines = Vec::from_iter(lines.lines().filter(|line| !is_blank(line)).map(printable));
     let to = if lines.is_empty() { "no name or address".to_owned() } else { lines.join(" / ") };

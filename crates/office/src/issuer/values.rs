@@ -113,6 +113,12 @@ impl<'a> Values<'a> {
             cells.insert(exact.clone(), cell.trim().into());
             cells.entry(spelt.clone()).or_insert_with(|| cell.trim().into());
         }
+        if !cells.contains_key("name") {
+            let column = super::address::name_column(list.table().headings());
+            let name =
+                column.zip(list.table().row(at)).map(|(column, row)| row.cell(column).trim());
+            cells.extend(name.map(|name| ("name".to_owned(), name.into())));
+        }
         // Under this name no column is hidden by another value's.
         let mut values = BTreeMap::from([("cells".to_owned(), cells.clone().into())]);
         values.extend(cells);

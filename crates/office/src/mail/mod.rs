@@ -326,7 +326,7 @@ impl Mailing<'_> {
         let (cells, member) =
             table.row(row).zip(list.members().get(row)).context("a mail has no row")?;
         let address = table.position(&counter.plan.email_column)?.map_or("", |at| cells.cell(at));
-        let name = table.position("name")?.map_or("", |at| cells.cell(at));
+        let name = address::name_column(table.headings()).map_or("", |at| cells.cell(at));
         let reminder = matches!(self.kind, Kind::Reminder(_));
         let variables = Vec::from_iter(table.headings().iter().map(|it| address::variables(it)));
         let mut own = self.values.of_member(

@@ -32,7 +32,7 @@ pub use change_list::{Knowledge, parse_changes};
 pub use kind::Kind;
 pub use lineage::{Endorsement, Lineage, Missing, Role};
 pub use state::{
-    CarriedVote, Handover, Listed, MAX_PREKEYS, MAX_WAITING, Prekeys, RegisterState, Standing,
-    Succession,
+    CarriedVote, Handover, Listed, MAX_PREKEYS, MAX_SERIAL, MAX_WAITING, Prekeys, RegisterState,
+    Standing, Succession,
 };
 pub use veto::Veto;

@@ -30,6 +30,7 @@ use parmix_crypto::{Digest, RoundId, ServerId, sign::VerifyingKey};
 pub use proposals::MAX_WAITING;
 use proposals::Partial;
 use rpds::{QueueSync, RedBlackTreeMapSync, VectorSync};
+pub use serials::MAX_SERIAL;
 
 use super::{ACT_TAG, Act, Fact, Register, RegisterId, Serial, Series, Shortlists, SignedAct};
 use crate::{

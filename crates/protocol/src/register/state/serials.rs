@@ -4,7 +4,7 @@ use super::{RegisterState, in_turn};
 use crate::{Invalid, IssuerId, Reason, register::Serial};
 
 /// Bounds the disk that an issuer can fill with them.
-const MAX_SERIAL: u32 = 1 << 20;
+pub const MAX_SERIAL: u32 = 1 << 20;
 
 impl RegisterState {
     /// Each issuer's latest serial. Its number is 0 until the issuer has noted a write.
