@@ -45,7 +45,7 @@ export function follow(
   present: (round: Round, first: number) => Shown,
   checkCode: (round: Round) => Promise<Void | undefined>,
 ): void {
-  const watch = new Watch(register, () => void update());
+  const watch = new Watch(register, update);
   const spread = Math.random();
   let shown: Shown | undefined;
   let [stage, lookedAtMs] = [-1, 0];
@@ -71,7 +71,7 @@ export function follow(
       const { signal } = (fetching = new AbortController());
       prospects = latest.round ? undefined : new Prospects(register, signal);
       if (shown) [leaving, shown] = [shown.leave(), undefined];
-      if (!latest.round) return lookAhead();
+      if (!latest.round) return void lookAhead();
       const round = await register.round(latest.round, signal, watch.first);
       await leaving;
       if (signal.aborted) return;
@@ -80,11 +80,12 @@ export function follow(
       tellAhead(round);
       shown = present(round!, watch.first ?? register.order[0]!);
     }
+    shown?.servers.hearWithdrawn(latest.withdrawn);
     shown?.servers.hearRumours(latest.withdrawnIn, latest.decidedBy.size > 0);
     if (shown?.servers.hear(latest.closeMs, watch.isDecided)) shown.learn();
     isRumoured = latest.decidedBy.size > 0 && isResting();
     pace();
-    await lookAhead();
+    void lookAhead();
   }
 
   function tellAhead(round = shown?.servers.round): void {

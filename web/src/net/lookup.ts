@@ -32,7 +32,7 @@ export const UNKNOWN: Known = { is: "unknown" };
 
 /**
  * What ends a look-up, besides a receipt or T+1 servers: nothing if it is `full`, one plain answer if it
- * is `quick` or `keep`. The last keeps its connection for a ballot. An `early` one is a quick one
+ * is `quick`, on arrival, or `keep`, at the review. Both keep their connection for the ballot. An `early` one is a quick one
  * before the opening, which shows only whether the credential works.
  */
 export type Manner = "quick" | "keep" | "full" | "early";

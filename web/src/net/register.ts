@@ -1,13 +1,12 @@
 // What a page asks of a register's servers: which rounds it has, and their manifests.
 
-import { attempt, fromHex, toHex } from "../crypto/bytes.ts";
+import { attempt, fromHex, toHex, utf8 } from "../crypto/bytes.ts";
 import { type Agenda, agendaOf, isAborted, isRerun } from "../protocol/agenda.ts";
-import type { ListedRound, RegisterStatus } from "../protocol/api.ts";
-import { presentFrom } from "../protocol/presence.ts";
+import type { ListedRound, Opening, RegisterStatus } from "../protocol/api.ts";
 import { isCertifiedIn } from "../protocol/receipt.ts";
 import { MOST_MANIFEST_BYTES, type Register, chainOf, roundOf } from "../protocol/register.ts";
 import type { Round } from "../protocol/round.ts";
-import { type Errand, deliver } from "./delivery.ts";
+import { type Errand, type Reply, deliver } from "./delivery.ts";
 import { Download, type LongFile, PIECE_BYTES } from "./download.ts";
 import { OK, ReceiptLimit, type Unfinished, request } from "./request.ts";
 import { Schedule, orderOf } from "./schedule.ts";
@@ -24,9 +23,10 @@ export class RegisterServers implements Panel {
   readonly order: number[];
   readonly threshold: number;
   readonly receiptLimit: ReceiptLimit;
-  /** Whether the page will need each of its first T+1 servers again, for its presence. */
-  readonly keepsEachConnection: boolean;
+  /** The round that the page was built with, if that was with its key. */
+  readonly builtIn: Uint8Array | undefined;
   readonly #rounds = new Map<string, Round>();
+  readonly #enclosedKeys = new Map<string, Uint8Array>();
 
   /** It needs no request for the round that is `ready`. */
   constructor(
@@ -39,13 +39,30 @@ export class RegisterServers implements Panel {
     this.unfinished = rememberedUnfinished({ ...register, board: register.id }, this.urls.length);
     this.order = orderOf(member, this.urls.length);
     this.receiptLimit = new ReceiptLimit(this.threshold);
-    this.keepsEachConnection = !!ready && presentFrom(ready.manifest) === "ballot";
+    this.builtIn = ready?.keyReceipt && ready.id;
     if (ready) this.#rounds.set(toHex(ready.id), ready);
   }
 
   /** The round with this id. It asks until a server gives its manifest, or it is `stopped`. */
-  round(id: Uint8Array, stopped?: AbortSignal, first?: number): Promise<Round | undefined> {
-    return this.#round(id, orderOf(this.member, this.urls.length, first), stopped, stopped);
+  async round(id: Uint8Array, stopped?: AbortSignal, first?: number): Promise<Round | undefined> {
+    const round = await this.#round(id, this.orderFrom(first), stopped, stopped);
+    if (round) round.enclosedKey = this.#enclosedKeys.get(toHex(id));
+    return round;
+  }
+
+  orderFrom = (first?: number) => orderOf(this.member, this.urls.length, first);
+
+  /** Keeps what came with the opening of this round. It throws on a false manifest. */
+  keep(id: Uint8Array, { manifest, key }: NonNullable<Opening["enclosed"]>): void {
+    const name = toHex(id);
+    if (manifest && !this.#rounds.has(name))
+      this.#rounds.set(name, roundOf(this.register, utf8(manifest), id));
+    this.#enclosedKeys.set(name, fromHex(key));
+  }
+
+  /** The first answer of any kind. It calls one server at a time, since in an overload a page must win one handshake and no more. */
+  firstAnswer(send: Errand<Reply>["send"], stopped: AbortSignal): Promise<Reply | undefined> {
+    return this.#deliver({ send, judge: (reply) => reply }, this.order, stopped, true);
   }
 
   /** It looks for a server that has the manifest until `notBegun`, and waits for the rest of a long one until `stopped`. */
@@ -87,12 +104,23 @@ export class RegisterServers implements Panel {
     stopped?: AbortSignal,
     end?: number,
   ) {
-    const { urls, unfinished, threshold, timing } = this;
+    const { urls, unfinished, timing } = this;
     const limit = { mostBytes: MOST_MANIFEST_BYTES, range: { from: 0, end } };
     const send: Errand<T>["send"] = (server, cancelled) =>
       request(urls[server] + path, limit, timing.timeoutMs, cancelled, unfinished[server]);
+    return this.#deliver({ send, judge }, order, stopped);
+  }
+
+  #deliver<T>(
+    errand: Pick<Errand<T>, "send" | "judge">,
+    order: number[],
+    stopped?: AbortSignal,
+    isSparing = false,
+  ) {
+    const { threshold, timing } = this;
     const plan = { order, threshold, closingMs: DEFAULT_CLOSING_MS, hedgeMs: timing.silenceMs };
-    return deliver(new Schedule(plan, timing), { send, judge, closeInMs: () => Infinity }, stopped);
+    const schedule = new Schedule({ ...plan, isSparing }, timing);
+    return deliver(schedule, { ...errand, closeInMs: () => Infinity }, stopped);
   }
 
   /** The same for a reader who waits. The servers may have removed a round that is over. */

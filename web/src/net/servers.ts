@@ -3,6 +3,7 @@
 import { attempt, ensure, equalBytes, toHex } from "../crypto/bytes.ts";
 import type { PublicKey } from "../crypto/encryption.ts";
 import type { Status } from "../protocol/api.ts";
+import type { Withdrawn } from "../protocol/assurance.ts";
 import type { Credential } from "../protocol/credential.ts";
 import { constituencyOf } from "../protocol/form.ts";
 import { type Receipt, checkKey, checkReceipt } from "../protocol/receipt.ts";
@@ -89,6 +90,11 @@ export class Servers {
     if (said.some((it) => it.includes(null) || it.includes(own))) this.withdrawals.suspect();
   }
 
+  /** Takes the withdrawals that T+1 servers have signed for. */
+  hearWithdrawn(all: Withdrawn[]): void {
+    this.withdrawals.assure(all, constituencyOf(this.round.manifest, this.member));
+  }
+
   hearTime(aheadMs: number): void {
     this.clock.hear((this.watchedAheadMs = aheadMs));
   }
@@ -104,6 +110,8 @@ export class Servers {
   async key(): Promise<PublicKey | undefined> {
     const { round, timing } = this;
     if (round.keyReceipt) return checkKey(round, round.keyReceipt);
+    const enclosed = attempt(() => checkKey(round, round.enclosedKey!));
+    if (enclosed) return enclosed;
     const errand: Errand<PublicKey> = {
       send: this.#sender("/v1/key"),
       judge: ({ answer }) => checkKey(round, answer.bytes),
@@ -176,7 +184,9 @@ export class Servers {
       [this.first, this.#looking] = [endedBy ?? schedule.next, undefined];
     };
     const errand: Errand<Known> = {
-      send: this.#sender(`/v1/members/${member}${manner === "keep" ? "?keep" : ""}`),
+      send: this.#sender(
+        `/v1/members/${member}${manner === "quick" || manner === "keep" ? "?keep" : ""}`,
+      ),
       judge: (reply, refuse) => {
         const known = inquiry.judge(reply, refuse);
         this.#answerMs = reply.tookMs;

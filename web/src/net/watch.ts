@@ -1,9 +1,11 @@
 // Following a register: each opening, a chair's earlier close, and each result. See docs/spec-clients.md.
 //
-// The page keeps a request waiting at each of T+1 servers, so T of them can hide nothing, and nobody polls.
+// The page first asks one server, which can prove what T+1 say of an open round. Without that proof, or if the page
+// goes on watching, it keeps a request waiting at each of T+1 servers. So T of them can hide nothing, and nobody polls.
 
-import { ensure, equalBytes, fromHex } from "../crypto/bytes.ts";
-import type { Opening } from "../protocol/api.ts";
+import { attempt, ensure, equalBytes, fromHex, toHex } from "../crypto/bytes.ts";
+import type { Assured, Opening } from "../protocol/api.ts";
+import { type Withdrawn, checkAssured } from "../protocol/assurance.ts";
 import { checkClose, checkOpening } from "../protocol/receipt.ts";
 import { chainOf } from "../protocol/register.ts";
 import type { RegisterServers } from "./register.ts";
@@ -19,6 +21,7 @@ const HOLD_MS = 20_000;
 const [OVERDUE_MS, CHECK_MS] = [2_000, 3_000];
 /** A server's clock is up to this far ahead of its `Date`. */
 const DATE_STEP_MS = 1_000;
+const NONCE_BYTES = 16;
 
 /** The highest certified opening, and what has become of its round. */
 export interface Latest {
@@ -31,10 +34,33 @@ export interface Latest {
   decidedBy: Set<number>;
   /** By server: the constituencies in which it says that a candidate has withdrawn, with null for all. */
   withdrawnIn: (number | null)[][];
+  /** The withdrawals that T+1 servers have signed for. */
+  withdrawn: Withdrawn[];
 }
 
+/** What assurances must name, and when it was drawn, by both of the device's clocks. */
+interface Challenge {
+  nonce: Uint8Array;
+  startMs: number;
+  dateMs: number;
+}
+
+/** How a request has ended. */
+interface Asked {
+  answer?: Answer | undefined;
+  /** Whether the server told something new, or held the request as it should. */
+  isOfUse: boolean;
+}
+
+const nothingOf = (stage: number): Latest => ({
+  stage,
+  decidedBy: new Set(),
+  withdrawnIn: [],
+  withdrawn: [],
+});
+
 export class Watch {
-  latest: Latest = { stage: 0, decidedBy: new Set(), withdrawnIn: [] };
+  latest: Latest = nothingOf(0);
   /** The furthest that any server's clock may be ahead of this device's. T+1 have answered, so that covers an honest one. */
   aheadMs = 0;
   /** When each server last answered. */
@@ -46,21 +72,24 @@ export class Watch {
   /** The servers whose last answer said that the meeting is over. */
   readonly #adjournedBy = new Set<number>();
   readonly #sleepers = new Set<() => void>();
+  /** When the page asked for its latest proof. */
+  #provedMs = -Infinity;
   #changing: unknown;
   #startedMs = 0;
   /** When any server last answered, truly or not. */
   #reachedMs = 0;
   #running: AbortController | undefined;
 
-  /** `changed` is called after each answer, as long as T+1 servers have answered lately. Requests wait a little for what it returns. */
+  /** `changed` is called after each answer, as long as the page `isCurrent`. Requests wait a little for what it returns. */
   constructor(
     private readonly servers: RegisterServers,
     private readonly changed: () => unknown,
   ) {}
 
-  /** An old opening has a true certificate too. Only T+1 fresh answers show that there is no later one. */
+  /** An old opening has a true certificate too. Only the fresh word of T+1 servers shows that there is no later one. */
   get isCurrent(): boolean {
-    const { order, threshold } = this.servers;
+    const { order, threshold, timing } = this.servers;
+    if (performance.now() - this.#provedMs < timing.timeoutMs) return true;
     return order.filter((server) => this.#isFresh(server)).length >= threshold;
   }
 
@@ -80,14 +109,36 @@ export class Watch {
   start(): void {
     if (this.#running) return;
     this.#startedMs = performance.now();
-    const [{ signal }, idle] = [(this.#running = new AbortController()), [...this.servers.order]];
-    for (let post = 0; post < this.servers.threshold; post++) void this.#keep(post, idle, signal);
+    void this.#run((this.#running = new AbortController()).signal);
   }
 
   stop(): void {
     this.#running?.abort();
     this.#running = undefined;
+    this.#forgetAnswers();
+  }
+
+  #forgetAnswers(): void {
     this.#heardMs.clear();
+    this.#provedMs = -Infinity;
+  }
+
+  async #run(stopped: AbortSignal): Promise<void> {
+    const ask = async (server: number, cancelled: AbortSignal) => {
+      const { answer } = await this.#ask(server, undefined, cancelled);
+      ensure(answer, "no answer");
+      return answer;
+    };
+    const first = await this.servers.firstAnswer(ask, stopped);
+    if (!first) return;
+    const idle = this.servers.orderFrom(first.server).slice(1);
+    const isOfUse = this.#isFresh(first.server);
+    const settled = this.#settle(first.server, isOfUse).then(() => {
+      idle[isOfUse ? "unshift" : "push"](first.server);
+      void this.#keep(0, idle, stopped);
+    });
+    if (this.isCurrent) await settled;
+    for (let post = 1; post < this.servers.threshold; post++) void this.#keep(post, idle, stopped);
   }
 
   #isFresh(server: number): boolean {
@@ -114,18 +165,25 @@ export class Watch {
       }
       idle.splice(idle.indexOf(server), 1);
       const wasCurrent = this.isCurrent;
-      const isOfUse = await this.#ask(server, this.#holdMs(post), stopped);
-      // The other answers are usually on their way, and a further server would cost a connection.
-      const untilMs = performance.now() + silenceMs;
-      while (isOfUse && this.#hasSpoken(server) && performance.now() < untilMs) {
-        await this.#sleep(untilMs - performance.now());
-      }
-      // The page may now stop watching, and a cancelled request would close the connection that its look-up needs.
-      await Promise.race([this.#changing, this.#sleep(silenceMs)]);
+      const holdMs = wasCurrent ? this.#holdMs(post) : undefined;
+      const { isOfUse } = await this.#ask(server, holdMs, stopped);
+      await this.#settle(server, isOfUse);
       // One request goes round all the servers, in case the one honest server of the T+1 is behind.
       if (isOfUse && !(post === 0 && wasCurrent)) idle.unshift(server);
       else idle.push(server);
     }
+  }
+
+  /** Waits a little after a server's answer, in case no further request is needed. */
+  async #settle(server: number, isOfUse: boolean): Promise<void> {
+    const { silenceMs } = this.servers.timing;
+    // The other answers are usually on their way, and a further server would cost a connection.
+    const untilMs = performance.now() + silenceMs;
+    while (isOfUse && this.#hasSpoken(server) && performance.now() < untilMs) {
+      await this.#sleep(untilMs - performance.now());
+    }
+    // The page may now stop watching, and a cancelled request would close the connection that its look-up needs.
+    await Promise.race([this.#changing, this.#sleep(silenceMs)]);
   }
 
   /** The requests end in turn, so that an answer is always due soon, and silence means something. */
@@ -139,53 +197,53 @@ export class Watch {
     const dueMs = performance.now() - OVERDUE_MS;
     const isInDoubt = () => !stopped.aborted && this.isCurrent && this.#reachedMs < dueMs;
     if (!isInDoubt() || (await this.servers.reachesOther(late, CHECK_MS))) return;
-    if (isInDoubt()) this.#heardMs.clear();
+    if (isInDoubt()) this.#forgetAnswers();
   }
 
-  /** Returns whether the server told something new, or held the request as it should. */
-  async #ask(server: number, holdMs: number, stopped: AbortSignal): Promise<boolean> {
-    const { urls, unfinished, timing } = this.servers;
-    const [{ stage, closeMs }, mayWait, startMs] = [this.latest, this.isCurrent, performance.now()];
+  /** With `holdMs`, the server holds the request until there is news. Otherwise it answers at once, with a proof if it can. */
+  async #ask(server: number, holdMs: number | undefined, stopped: AbortSignal): Promise<Asked> {
+    const { urls, unfinished, timing, builtIn } = this.servers;
+    const [{ stage, closeMs, round = builtIn }, startMs] = [this.latest, performance.now()];
     const news = this.isDecided ? DECIDED : closeMs ? CLOSED_EARLY : OPEN;
-    // A page that has just loaded usually has a further question only for its first server.
-    const atOnce =
-      this.servers.keepsEachConnection || server === this.servers.order[0] ? "?keep" : "";
-    const url = `${urls[server]}/v1/opening${mayWait ? `?after=${stage}&news=${news}&wait_ms=${holdMs}&keep` : atOnce}`;
+    const nonce = crypto.getRandomValues(new Uint8Array(NONCE_BYTES));
+    const challenge = { nonce, startMs, dateMs: Date.now() };
+    const query = holdMs
+      ? `after=${stage}&news=${news}&wait_ms=${holdMs}&keep`
+      : `keep&nonce=${toHex(nonce)}${round ? `&has=${toHex(round)}` : ""}`;
     let [isOfUse, isTrue, waitMs] = [false, false, 0];
     let answer: Answer | undefined;
-    const check = () => mayWait && void this.#checkReach(server, stopped);
-    const overdue = setTimeout(check, holdMs + OVERDUE_MS);
+    const overdue =
+      holdMs && setTimeout(() => void this.#checkReach(server, stopped), holdMs + OVERDUE_MS);
     try {
-      const limit = this.servers.receiptLimit.of(server);
       answer = await request(
-        url,
-        limit,
-        timing.timeoutMs - (mayWait ? HOLD_MS - holdMs : 0),
+        `${urls[server]}/v1/opening?${query}`,
+        this.servers.receiptLimit.of(server),
+        timing.timeoutMs - (holdMs ? HOLD_MS - holdMs : 0),
         stopped,
         unfinished[server],
       );
-      if (stopped.aborted) return false;
+      if (stopped.aborted) return { isOfUse };
       waitMs = Math.min(answer.retryMs ?? 0, LONGEST_WAIT_MS);
       this.aheadMs = Math.max(this.aheadMs, (answer.dateMs ?? 0) + DATE_STEP_MS - Date.now());
-      const said = this.#take(server, answer);
+      const said = this.#take(server, answer, challenge);
       this.#adjournedBy[answer.hasAdjourned ? "add" : "delete"](server);
       const isNew = said.stage > stage || (said.stage === stage && said.news > news);
       isOfUse =
-        !mayWait || isNew || performance.now() - startMs >= Math.min(holdMs, timing.lookUpMs);
+        !holdMs || isNew || performance.now() - startMs >= Math.min(holdMs, timing.lookUpMs);
       isTrue = true;
     } catch {
-      if (stopped.aborted) return false;
+      if (stopped.aborted) return { isOfUse };
     } finally {
       clearTimeout(overdue);
     }
     this.#noteReach(server, !!answer);
     if (!isOfUse) this.#pause(server, waitMs);
-    else if (mayWait) this.#pauses.delete(server);
-    if (!isTrue) return false;
+    else if (holdMs) this.#pauses.delete(server);
+    if (!isTrue) return { answer, isOfUse };
     this.#heardMs.set(server, performance.now());
     for (const wake of this.#sleepers) wake();
     if (this.isCurrent) this.#changing = this.changed();
-    return isOfUse;
+    return { answer, isOfUse };
   }
 
   /** Once too few servers are left to make T+1, earlier answers no longer show that the page would hear of a vote. */
@@ -194,15 +252,16 @@ export class Watch {
     if (isReached) {
       this.#unreached.clear();
       this.#reachedMs = performance.now();
-    } else if (order.length - this.#unreached.add(server).size < threshold) this.#heardMs.clear();
+    } else if (order.length - this.#unreached.add(server).size < threshold) this.#forgetAnswers();
   }
 
   /** Learns from an answer, and returns how far it shows the register to be. It throws on a false one. */
-  #take(server: number, answer: Answer): { stage: number; news: number } {
+  #take(server: number, answer: Answer, challenge: Challenge): { stage: number; news: number } {
     if (answer.status === NOT_FOUND) return { stage: 0, news: OPEN };
     ensure(answer.status === OK, "no answer");
     const { register } = this.servers;
-    const { stage, round, receipt, close, news, withdrawn_in } = json<Opening>(answer);
+    const { stage, round, receipt, close, news, withdrawn_in, enclosed, assured } =
+      json<Opening>(answer);
     ensure(Number.isSafeInteger(stage) && stage > 0, "not an opening");
     if (stage > this.latest.stage) {
       const id = fromHex(round);
@@ -212,14 +271,28 @@ export class Watch {
         checkOpening(chainOf(register, id), fromHex(receipt!)) === stage,
         "it is of another stage",
       );
-      this.latest = { stage, round: id, decidedBy: new Set(), withdrawnIn: [] };
+      this.latest = { ...nothingOf(stage), round: id };
     }
     const { latest } = this;
     if (stage < latest.stage) return { stage, news: OPEN };
     if (close) latest.closeMs ??= checkClose(chainOf(register, latest.round!), fromHex(close));
     if (news === DECIDED) latest.decidedBy.add(server);
-    if (Array.isArray(withdrawn_in)) latest.withdrawnIn[server] = withdrawn_in;
+    if (enclosed) this.servers.keep(latest.round!, enclosed);
+    const isProved = assured && attempt(() => this.#takeProof(assured, challenge));
+    if (!isProved && Array.isArray(withdrawn_in)) latest.withdrawnIn[server] = withdrawn_in;
     return { stage, news: news === DECIDED ? DECIDED : close ? CLOSED_EARLY : OPEN };
+  }
+
+  /** Throws unless T+1 servers have found the latest round open, with the close that the page knows. */
+  #takeProof(assured: Assured, { nonce, startMs, dateMs }: Challenge): true {
+    const { latest, servers } = this;
+    const round = { id: latest.round!, closeMs: latest.closeMs };
+    const { withdrawn, latestMs } = checkAssured(servers.register, round, assured, nonce);
+    latest.withdrawn = withdrawn;
+    // A liar may have held the proof back, so it counts as given the moment that the page asked.
+    this.aheadMs = Math.max(this.aheadMs, latestMs - dateMs);
+    this.#provedMs = Math.max(this.#provedMs, startMs);
+    return true;
   }
 
   /** The pause is the server's own, so that a liar's failures hold up no other request. */

@@ -1,6 +1,7 @@
 // The candidates on a member's ballot who have withdrawn. One server's word would let it strike out a rival.
 
 import type { NoBallot } from "../protocol/api.ts";
+import type { Withdrawn } from "../protocol/assurance.ts";
 
 const nameOf = (isLocal: boolean, question: number, option: number) =>
   [isLocal, question, option].join();
@@ -27,6 +28,14 @@ export class Withdrawals {
 
   has(isLocal: boolean, question: number, option: number): boolean {
     return this.#agreed.has(nameOf(isLocal, question, option));
+  }
+
+  /** Takes all whom T+1 servers have signed for, in any constituency. */
+  assure(all: Withdrawn[], own: number): void {
+    for (const [constituency, question, option] of all) {
+      const isLocal = constituency >= 0;
+      if (!isLocal || constituency === own) this.#agreed.add(nameOf(isLocal, question, option));
+    }
   }
 
   /** Those in one server's answer that are news. */

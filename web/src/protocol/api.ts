@@ -4,6 +4,7 @@ import type * as api from "./schema.ts";
 import type { Choice, Form, Manifest, Question, Text } from "./schema.ts";
 
 export type {
+  Assured,
   BatchFigures,
   BatchStatus,
   Blame,

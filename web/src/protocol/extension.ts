@@ -11,7 +11,7 @@ export const consentDigest = (round: Round, server: number, cutoffMs: number) =>
 
 /** Throws unless so many different servers have each signed their own digest. */
 export function checkSigners<T extends { server: number; signature: string }>(
-  round: Round,
+  servers: Manifest["servers"],
   all: T[],
   least: number,
   digestOf: (signed: T) => Uint8Array,
@@ -20,8 +20,7 @@ export function checkSigners<T extends { server: number; signature: string }>(
   let previous = -1;
   for (const signed of all) {
     const { server, signature } = signed;
-    const key =
-      Number.isInteger(server) && server > previous && round.manifest.servers[server]?.key;
+    const key = Number.isInteger(server) && server > previous && servers[server]?.key;
     ensure(key, "its signers are unknown or out of order");
     ensure(verify(fromHex(key), digestOf(signed), fromHex(signature)), "a signature is forged");
     previous = server;
@@ -34,7 +33,7 @@ export function checkExtension(round: Round, { cutoff_ms, signatures }: Extensio
   const isAllowed = cutoff_ms > times.cutoff_ms && cutoff_ms <= times.latest_cutoff_ms;
   ensure(Number.isInteger(cutoff_ms) && isAllowed, "the manifest does not allow this cutoff");
   const majority = Math.floor(servers.length / 2) + 1;
-  checkSigners(round, signatures, majority, ({ server }) =>
+  checkSigners(servers, signatures, majority, ({ server }) =>
     consentDigest(round, server, cutoff_ms),
   );
   return cutoff_ms;

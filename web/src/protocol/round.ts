@@ -23,6 +23,8 @@ export interface Round {
   width: number;
   /** The key with its certificate, if the page was built with it. */
   keyReceipt?: Uint8Array;
+  /** The same as one server has enclosed it with the opening. It may be false. */
+  enclosedKey?: Uint8Array | undefined;
 }
 
 /** How many of so many nodes must sign a block. */

@@ -19,7 +19,6 @@ import { SealedBallot } from "../../src/protocol/sealed.ts";
 import { DESKTOP, device, heading, launch, press } from "../support/browser.ts";
 import { Cluster, PATIENCE_MS, PROGRAMS, until } from "../support/cluster.ts";
 import * as either from "../support/either.ts";
-import { knownIssue } from "../support/known.ts";
 import { cast, review } from "../support/member.ts";
 import { patience } from "../support/patience.ts";
 import { DELAY_MS, type Silence, type Tap, tap } from "../support/tap.ts";
@@ -62,8 +61,11 @@ async function newTaps(t: TestContext, silenceOf?: (server: number) => Silence |
 }
 
 /** A person reads the review for longer than its look-up and its presence take. */
-const isLastBeforeCast = (url: string) =>
-  cluster === large ? url.includes("/v1/presence") : /members.*keep/.test(url);
+function lastBeforeCast(): (url: string) => boolean {
+  let lookUps = 0;
+  return (url) =>
+    cluster === large ? url.includes("/v1/presence") : url.includes("/members/") && ++lookUps === 2;
+}
 
 async function openInChromium(t: TestContext, taps: Tap[], script?: string) {
   const rules = taps.map(
@@ -84,6 +86,7 @@ async function openInChromium(t: TestContext, taps: Tap[], script?: string) {
 
 async function chromiumVotes(t: TestContext, taps: Tap[], script?: string): Promise<void> {
   const page = await openInChromium(t, taps, script);
+  const isLastBeforeCast = lastBeforeCast();
   const lookedUp = page.waitForEvent("requestfinished", (it) => isLastBeforeCast(it.url()));
   await Promise.all([lookedUp, review(page, BALLOT)]);
   await cast(page);
@@ -109,6 +112,7 @@ async function firefoxVotes(t: TestContext, taps: Tap[], script: string): Promis
   const page = await browser.newPage();
   await page.evaluateOnNewDocument(script);
   let hasLookedUp = false;
+  const isLastBeforeCast = lastBeforeCast();
   page.on("requestfinished", (it) => (hasLookedUp ||= isLastBeforeCast(it.url())));
   await page.goto(cluster.link(nextMember()));
   await either.press(page, "Review my ballot");
@@ -177,35 +181,33 @@ async function trace(t: TestContext, votes: Votes, silence?: Silence) {
       isResumed,
       requests: requests
         .filter(counts)
-        .map(({ line }) => line.replace(/members\/\d+/, "members/N").replace(/=\w{32}$/, "=N")),
+        .map(({ line }) =>
+          line.replace(/members\/\d+/, "members/N").replace(/nonce=\w+/, "nonce=N"),
+        ),
     })),
   );
 }
 
-/** With each, the connections that only ask for the opening, and the most that all else may take. */
-const CASES: [Cluster, string, Silence | undefined, number, number][] = [
-  [large, "in a healthy round", undefined, 1, 2],
-  [large, "when the member's first server is silent", "always", 2, 3],
-  [large, "when that server resets every connection", "resets", 2, 4],
-  [large, "when that server swallows the ballot", "at the ballot", 1, 3],
-  [large, "when that server falls silent during the review", "at the presence", 1, 3],
-  [small, "in a healthy round", undefined, 1, 2],
-  [small, "when the member's first server is silent", "always", 2, 3],
-  [small, "when that server resets every connection", "resets", 2, 4],
-  [small, "when that server swallows the ballot", "at the ballot", 1, 3],
+/** With each, the most connections that a member may make. */
+const CASES: [Cluster, string, Silence | undefined, number][] = [
+  [large, "in a healthy round", undefined, 1],
+  [large, "when the member's first server is silent", "always", 2],
+  [large, "when that server resets every connection", "resets", 3],
+  [large, "when that server swallows the ballot", "at the ballot", 2],
+  [large, "when that server falls silent during the review", "at the presence", 2],
+  [small, "in a healthy round", undefined, 1],
+  [small, "when the member's first server is silent", "always", 2],
+  [small, "when that server resets every connection", "resets", 3],
+  [small, "when that server swallows the ballot", "at the ballot", 2],
 ];
 
-const isForOpening = ({ requests }: { requests: string[] }) =>
-  requests.length === 1 && requests[0]!.includes("/v1/opening");
-
-for (const [roll, when, silence, forOpening, mostConnections] of CASES) {
+for (const [roll, when, silence, mostConnections] of CASES) {
   test(`on a ${roll === large ? "large" : "small"} roll, the lab's browsers connect and ask as Chromium does, ${when}`, async (t) => {
     cluster = roll;
     const chromium = await trace(t, chromiumVotes, silence);
     t.diagnostic(JSON.stringify(chromium.map((it) => it.map(({ requests }) => requests))));
     assert.deepEqual(await trace(t, inLab, silence), chromium);
-    assert.equal(chromium.flat().filter(isForOpening).length, forOpening);
-    assert.ok(chromium.flat().length - forOpening <= mostConnections);
+    assert.ok(chromium.flat().length <= mostConnections);
   });
 }
 
@@ -260,7 +262,7 @@ test("in an overload, both send the ballot on the first connection that is ready
 
 // Past capacity, a port that spends handshakes on anything but ballots counts a fraction of what it could.
 for (const [who, votes] of Object.entries({ Chromium: chromiumVotes, "the lab": labVotes })) {
-  test(`known_issue_1436: in ${who}, a member who wins a single handshake has a receipt`, async (t) => {
+  test(`in ${who}, a member who wins a single handshake has a receipt`, async (t) => {
     cluster = large;
     const taps = await newTaps(t, (server) => (server === 2 ? "resets but one" : "resets"));
     const hasReceipt = await Promise.race([votes(t, taps).then(() => true), sleep(30_000, false)]);
@@ -268,6 +270,6 @@ for (const [who, votes] of Object.entries({ Chromium: chromiumVotes, "the lab": 
       taps[2]!.connections.some(({ requests }) => requests.length > 0),
       "the member never won the handshake",
     );
-    knownIssue(1436, "one handshake is enough for a receipt", hasReceipt);
+    assert.ok(hasReceipt, "one handshake is not enough for a receipt");
   });
 }

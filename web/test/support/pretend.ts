@@ -6,6 +6,7 @@ import { G } from "../../src/crypto/group.ts";
 import { hash, tagged } from "../../src/crypto/hash.ts";
 import { publicKey, sign } from "../../src/crypto/signature.ts";
 import type { Form, Manifest } from "../../src/protocol/api.ts";
+import { type OpenRound, assuranceDigest } from "../../src/protocol/assurance.ts";
 import { consentDigest } from "../../src/protocol/extension.ts";
 import { noticeDigest } from "../../src/protocol/notices.ts";
 import { voteMessage } from "../../src/protocol/receipt.ts";
@@ -138,5 +139,22 @@ export function extension(cutoff_ms: number, signers: number[]) {
   return {
     cutoff_ms,
     signatures: signers.map((server) => ({ server, signature: signature(server) })),
+  };
+}
+
+/** What `signers` assure of an open round, for a tree of one nonce. */
+export function assured(open: OpenRound, nonce: Uint8Array, signers: number[], at_ms = Date.now()) {
+  const signature = (server: number) =>
+    toHex(sign(seed(server), assuranceDigest(open, server, at_ms, leaf(nonce))));
+  return {
+    withdrawn: open.withdrawn.map(([place, question, option]) => ({
+      constituency: place < 0 ? null : place,
+      question,
+      option,
+    })),
+    by: signers.map((server) => ({ server, body: { at_ms }, signature: signature(server) })),
+    index: 0,
+    count: 1,
+    path: [],
   };
 }
