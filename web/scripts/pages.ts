@@ -137,7 +137,7 @@ function shortened(code: string): string {
 const STORED_NAMES = ["orderSeed"];
 /** The commonest other names of the pages and their libraries. No API has them, and no string spells one. */
 const OWN_NAMES =
-  `credential knowledge manifest timing unfinished withdrawals clock agreed plan latest agenda known
+  `credential knowledge timing unfinished withdrawals clock agreed plan latest agenda known
   statuses survey stopped failed gist manner hear follow poll judge prove notices reach leave learn u16 u32 u64
   ORDER BYTES pos outputLen blockLen padOffset destroyed buffer32 fromAffine negate compress _cloneInto`.split(
     /\s+/,

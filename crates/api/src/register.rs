@@ -128,6 +128,9 @@ pub struct Opening {
     /// If the request had a nonce: proof that T + 1 servers have since found this round open, with this close.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub assured: Option<crate::Assured>,
+    /// If it also named a member who has no ballot: what a look-up of them would say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standing: Option<crate::NoBallot>,
 }
 
 /// What a page needs of a round for which it was not built.

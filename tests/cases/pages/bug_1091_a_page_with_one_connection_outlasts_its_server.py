@@ -42,7 +42,7 @@ class Vote(Hall, Relayed):
         if asked.index(name) >= self.liars.get(phone, 0):
             return None
         look_up, ballot = self.lies[phone]
-        lie = ballot if b"/v1/submissions" in request else look_up if b"/v1/members/" in request else None
+        lie = ballot if b"/v1/submissions" in request else look_up if re.search(rb"/v1/(members/|opening)", request) else None
         if lie == "silent":
             await asyncio.sleep(DAY)
         if lie == "reset":
@@ -58,7 +58,7 @@ with Vote() as vote:
     unused = f"{vote.path('vote')}/v1/members/{slot['2']}?nonce={'07' * 16}"
     plain = json.loads(until("assurances", lambda: b'"assured"' in (body := vote.ask("n0", unused)[1]) and body))
     half = plain["halves"][0]
-    # What a liar answers to a look-up, and to a ballot. With None it passes on the node's answer.
+    # What a liar answers to a look-up or a question for the opening, and to a ballot. With None it passes on the node's answer.
     lies = {
         "silent": ("silent", "silent"),
         "silent at the ballot": (None, "silent"),

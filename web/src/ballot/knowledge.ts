@@ -46,10 +46,10 @@ export class Knowledge {
   }
 
   /** It takes the place of any look-up that is under way. */
-  async ask(manner: Manner): Promise<void> {
+  async ask(manner: Manner, presence?: Uint8Array): Promise<void> {
     const { credential } = this;
     this.#askedAtMs = performance.now();
-    const known = await this.servers.lookUp(credential.member, manner, { credential });
+    const known = await this.servers.lookUp(credential.member, manner, { credential, presence });
     if (known.is !== "unknown") this.known = known;
     this.changed();
   }

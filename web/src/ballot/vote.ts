@@ -329,8 +329,7 @@ export class Visit implements Shown {
   async #connect(): Promise<void> {
     if (performance.now() - this.#connectedAtMs < this.servers.timing.keepMs) return;
     this.#connectedAtMs = performance.now();
-    await this.#knowledge.ask("keep");
-    this.#presence.reach("review");
+    await this.#presence.review((presence) => this.#knowledge.ask("keep", presence));
   }
 
   async #cast(sealed: SealedBallot, change: () => void): Promise<void> {

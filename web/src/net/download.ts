@@ -3,7 +3,7 @@
 // A crowd shares each server's rate, so a page that took the file from several would slow everyone. But one server may
 // lie or drip, and only the whole file shows that. So the page stays with one, and now and then samples another.
 
-import { attempt, concat } from "../crypto/bytes.ts";
+import { concat } from "../crypto/bytes.ts";
 import { type Answer, OK, type Request } from "./request.ts";
 import type { Timing } from "./timing.ts";
 
@@ -20,7 +20,7 @@ export interface LongFile<T> {
   mostBytes: number;
   send: (server: number, asked: Request, cancelled: AbortSignal) => Promise<Answer>;
   /** Throws unless this is the file. */
-  read: (bytes: Uint8Array) => T;
+  read: (bytes: Uint8Array) => Promise<T>;
 }
 
 /** What one server has sent. Two servers' bytes are never joined, or a false file would have no author. */
@@ -127,7 +127,8 @@ export class Download<T> {
     const answer = await send(source.server, asked, this.#over.signal).catch(() => undefined);
     if (hasBegun) this.#flowing--;
     if (answer?.status === OK) {
-      this.#outcome ??= attempt(() => read(concat(...source.parts)));
+      const file = await read(concat(...source.parts)).catch(() => undefined);
+      this.#outcome ??= file;
       if (this.#outcome !== undefined) this.#over.abort();
       else if (source.length === end) return "more";
     } else if (source.length <= mostBytes && (!answer || answer.status >= 500)) return "broken";

@@ -47,6 +47,23 @@ export class Presence {
     this.#step();
   }
 
+  /** Runs the review's look-up. That carries the first presence if one is due, which saves a request. */
+  async review(lookUp: (presence?: Uint8Array) => Promise<void>): Promise<void> {
+    const { clock, round } = this.servers;
+    const isFirst = !this.#queue && presentFrom(round.manifest) === "review";
+    if (!isFirst || !clock.isChecked || !this.#outlook().isHere) {
+      await lookUp();
+      return this.reach("review");
+    }
+    const [beganMs, body] = [performance.now(), this.#sign("here")];
+    const atMs = this.#saidAtMs;
+    this.reach("review");
+    await lookUp(body);
+    this.#queue = this.servers.order();
+    if (this.#saidAtMs === atMs) this.#repeatAtMs = beganMs + RENEW_MS;
+    this.#step();
+  }
+
   /** Says once that the member has left, unless that is known. No later presence of theirs can be overtaken by it. */
   end(): void {
     this.#hasEnded = true;
@@ -58,9 +75,8 @@ export class Presence {
     this.#step();
   };
 
-  #step = (): void => {
-    clearTimeout(this.#timer);
-    if (this.#hasEnded || !this.isUncast()) return this.#listening.abort();
+  /** Whether the page should now say that it is here, and for how long that may last. */
+  #outlook() {
     const { clock, cutoff, round } = this.servers;
     const untilCloseMs = cutoff.closeMs - clock.nowMs();
     const untilLeavingMs = untilCloseMs + (this.#spread * cutoff.closingMs) / 4;
@@ -70,6 +86,13 @@ export class Presence {
     const untilEarliestMs = (earliestMs ?? cutoff.closeMs) - clock.nowMs();
     const isInView = !document.hidden && !this.#isUnloading;
     const isHere = isInView && untilLeavingMs > 0 && untilEarliestMs <= LEAD_MS;
+    return { isHere, untilLeavingMs };
+  }
+
+  #step = (): void => {
+    clearTimeout(this.#timer);
+    if (this.#hasEnded || !this.isUncast()) return this.#listening.abort();
+    const [{ clock }, { isHere, untilLeavingMs }] = [this.servers, this.#outlook()];
     const attendance = isHere ? "here" : "left";
     const isNews = attendance !== (this.#said ?? "left");
     // A presence that a fast clock has dated could be kept, and shown at the close.
@@ -80,12 +103,18 @@ export class Presence {
     this.#timer = setTimeout(this.#step, waitMs);
   };
 
-  async #say(attendance: Attendance): Promise<void> {
-    const { clock, round } = this.servers;
-    const [isHere, beganMs] = [attendance === "here", performance.now()];
-    const atMs = Math.max(Math.floor(clock.nowMs()), this.#saidAtMs + 1);
+  /** Notes that this is being said, and is not to be repeated until that has ended. */
+  #sign(attendance: Attendance): Uint8Array {
+    const atMs = Math.max(Math.floor(this.servers.clock.nowMs()), this.#saidAtMs + 1);
     [this.#said, this.#saidAtMs, this.#repeatAtMs] = [attendance, atMs, Infinity];
-    const body = signPresence(this.credential, atMs, attendance);
+    return signPresence(this.credential, atMs, attendance);
+  }
+
+  async #say(attendance: Attendance): Promise<void> {
+    const { round } = this.servers;
+    const [isHere, beganMs] = [attendance === "here", performance.now()];
+    const body = this.#sign(attendance);
+    const atMs = this.#saidAtMs;
     // A liar who swallows "left" would have the servers wait for nobody.
     const isForOne = isHere && presentFrom(round.manifest) === "review";
     const asked = this.#queue!.slice(0, isForOne ? 1 : round.threshold);

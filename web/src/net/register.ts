@@ -1,13 +1,14 @@
 // What a page asks of a register's servers: which rounds it has, and their manifests.
 
-import { attempt, fromHex, toHex, utf8 } from "../crypto/bytes.ts";
+import { fromHex, toHex, utf8 } from "../crypto/bytes.ts";
 import { type Agenda, agendaOf, isAborted, isRerun } from "../protocol/agenda.ts";
-import type { ListedRound, Opening, RegisterStatus } from "../protocol/api.ts";
+import type { ListedRound, RegisterStatus } from "../protocol/api.ts";
 import { isCertifiedIn } from "../protocol/receipt.ts";
 import { MOST_MANIFEST_BYTES, type Register, chainOf, roundOf } from "../protocol/register.ts";
-import type { Round } from "../protocol/round.ts";
+import type { Enclosed, Round } from "../protocol/round.ts";
 import { type Errand, type Reply, deliver } from "./delivery.ts";
 import { Download, type LongFile, PIECE_BYTES } from "./download.ts";
+import { PACKED, unpack } from "./packed.ts";
 import { OK, ReceiptLimit, type Unfinished, request } from "./request.ts";
 import { Schedule, orderOf } from "./schedule.ts";
 import { type Panel, survey } from "./survey.ts";
@@ -26,12 +27,12 @@ export class RegisterServers implements Panel {
   /** The round that the page was built with, if that was with its key. */
   readonly builtIn: Uint8Array | undefined;
   readonly #rounds = new Map<string, Round>();
-  readonly #enclosedKeys = new Map<string, Uint8Array>();
+  readonly #enclosed = new Map<string, Enclosed>();
 
   /** It needs no request for the round that is `ready`. */
   constructor(
     readonly register: Register,
-    private readonly member: number,
+    readonly member: number,
     ready?: Round,
     readonly timing = TIMING,
   ) {
@@ -46,18 +47,18 @@ export class RegisterServers implements Panel {
   /** The round with this id. It asks until a server gives its manifest, or it is `stopped`. */
   async round(id: Uint8Array, stopped?: AbortSignal, first?: number): Promise<Round | undefined> {
     const round = await this.#round(id, this.orderFrom(first), stopped, stopped);
-    if (round) round.enclosedKey = this.#enclosedKeys.get(toHex(id));
+    if (round) round.enclosed = this.#enclosed.get(toHex(id));
     return round;
   }
 
   orderFrom = (first?: number) => orderOf(this.member, this.urls.length, first);
 
   /** Keeps what came with the opening of this round. It throws on a false manifest. */
-  keep(id: Uint8Array, { manifest, key }: NonNullable<Opening["enclosed"]>): void {
+  keep(id: Uint8Array, manifest: string | null | undefined, enclosed: Enclosed): void {
     const name = toHex(id);
     if (manifest && !this.#rounds.has(name))
       this.#rounds.set(name, roundOf(this.register, utf8(manifest), id));
-    this.#enclosedKeys.set(name, fromHex(key));
+    this.#enclosed.set(name, { ...enclosed, ...this.#enclosed.get(name) });
   }
 
   /** The first answer of any kind. It calls one server at a time, since in an overload a page must win one handshake and no more. */
@@ -70,21 +71,28 @@ export class RegisterServers implements Panel {
     const [name, { urls, unfinished, timing }] = [toHex(id), this];
     const known = this.#rounds.get(name);
     if (known) return known;
-    const path = `/v1/files/${name}`;
+    const path = `/v1/files/${name}${PACKED}`;
     const file: LongFile<Round> = {
       order,
       mostBytes: MOST_MANIFEST_BYTES,
       send: (server, asked, cancelled) =>
         request(urls[server] + path, asked, timing.timeoutMs, cancelled, unfinished[server]),
-      read: (bytes) => roundOf(this.register, bytes, id),
+      read: async (bytes) => roundOf(this.register, await unpack(bytes, MOST_MANIFEST_BYTES), id),
+    };
+    let whole: Round | undefined;
+    const send: Errand<unknown>["send"] = async (server, cancelled) => {
+      const firstPiece = { mostBytes: MOST_MANIFEST_BYTES, range: { from: 0, end: PIECE_BYTES } };
+      const answer = await file.send(server, firstPiece, cancelled);
+      const read = await file.read(answer.bytes).catch(() => undefined);
+      whole ??= read;
+      return answer;
     };
     const judge: Errand<() => Promise<Round | undefined>>["judge"] = ({ server, answer }) => {
-      const whole = attempt(() => file.read(answer.bytes));
       if (whole) return async () => whole;
       if (answer.status !== OK || answer.bytes.length !== PIECE_BYTES) return undefined;
       return () => new Download(file, timing).finish(server, answer.bytes, stopped);
     };
-    const finish = await this.#fetch(path, judge, order, notBegun, PIECE_BYTES);
+    const finish = await this.#deliver({ send, judge }, order, notBegun);
     const round = await finish?.();
     if (round) this.#rounds.set(name, round);
     return round;
@@ -94,21 +102,11 @@ export class RegisterServers implements Panel {
   async reachesOther(server: number, withinMs: number): Promise<boolean> {
     const [others, over] = [this.order.filter((other) => other !== server), new AbortController()];
     setTimeout(() => over.abort(), withinMs);
-    return !!(await this.#fetch("/v1/opening", () => true, [...others, server], over.signal));
-  }
-
-  #fetch<T>(
-    path: string,
-    judge: Errand<T>["judge"],
-    order: number[],
-    stopped?: AbortSignal,
-    end?: number,
-  ) {
     const { urls, unfinished, timing } = this;
-    const limit = { mostBytes: MOST_MANIFEST_BYTES, range: { from: 0, end } };
-    const send: Errand<T>["send"] = (server, cancelled) =>
-      request(urls[server] + path, limit, timing.timeoutMs, cancelled, unfinished[server]);
-    return this.#deliver({ send, judge }, order, stopped);
+    const limit = { mostBytes: MOST_MANIFEST_BYTES };
+    const send: Errand<true>["send"] = (other, cancelled) =>
+      request(`${urls[other]}/v1/opening`, limit, timing.timeoutMs, cancelled, unfinished[other]);
+    return !!(await this.#deliver({ send, judge: () => true }, [...others, server], over.signal));
   }
 
   #deliver<T>(

@@ -1,6 +1,6 @@
 // What a member asks of the servers, by docs/spec-clients.md.
 
-import { attempt, ensure, equalBytes, toHex } from "../crypto/bytes.ts";
+import { attempt, ensure, equalBytes, toHex, utf8 } from "../crypto/bytes.ts";
 import type { PublicKey } from "../crypto/encryption.ts";
 import type { Status } from "../protocol/api.ts";
 import type { Withdrawn } from "../protocol/assurance.ts";
@@ -14,7 +14,14 @@ import { Cutoff } from "./cutoff.ts";
 import { type Errand, deliver } from "./delivery.ts";
 import { lineTo } from "./line.ts";
 import { Inquiry, type Known, type Manner, UNKNOWN } from "./lookup.ts";
-import { ReceiptLimit, type Request, type Unfinished, json, request } from "./request.ts";
+import {
+  NOT_FOUND,
+  ReceiptLimit,
+  type Request,
+  type Unfinished,
+  json,
+  request,
+} from "./request.ts";
 import { Schedule, orderOf } from "./schedule.ts";
 import { survey } from "./survey.ts";
 import { DEFAULT_CLOSING_MS, TIMING } from "./timing.ts";
@@ -33,6 +40,8 @@ export interface LookUpOptions {
   credential?: Credential;
   /** Without this, it goes on until it knows, or the next look-up or a ballot takes its place. */
   withinMs?: number;
+  /** Goes with each of its requests. */
+  presence?: Uint8Array | undefined;
 }
 
 export class Servers {
@@ -110,7 +119,7 @@ export class Servers {
   async key(): Promise<PublicKey | undefined> {
     const { round, timing } = this;
     if (round.keyReceipt) return checkKey(round, round.keyReceipt);
-    const enclosed = attempt(() => checkKey(round, round.enclosedKey!));
+    const enclosed = attempt(() => checkKey(round, round.enclosed!.key!));
     if (enclosed) return enclosed;
     const errand: Errand<PublicKey> = {
       send: this.#sender("/v1/key"),
@@ -170,11 +179,12 @@ export class Servers {
 
   async lookUp(member: number, manner: Manner, options: LookUpOptions = {}): Promise<Known> {
     const { timing } = this;
-    const { credential, withinMs } = options;
+    const { credential, withinMs, presence } = options;
     this.stopLooking();
     const looking = (this.#looking = new AbortController());
     const inquiry = new Inquiry(this, member, manner, credential);
-    const schedule = this.#schedule(timing.silenceMs);
+    // Nobody waits for the review's, and a slow server must not send each of its members to T others.
+    const schedule = this.#schedule(timing.silenceMs, manner === "keep");
     const stopIn = (ms: number) => setTimeout(() => looking.abort(), ms);
     const limit = withinMs && stopIn(withinMs);
     let settling: ReturnType<typeof stopIn> | undefined;
@@ -183,11 +193,19 @@ export class Servers {
     looking.signal.onabort = () => {
       [this.first, this.#looking] = [endedBy ?? schedule.next, undefined];
     };
+    const keep = manner === "quick" || manner === "keep" ? "&keep" : "";
+    const here = presence ? `&here=${toHex(presence)}` : "";
+    const send = this.#sender(`/v1/members/${member}?brief${keep}${here}`);
+    const enclosed = this.#takeEnclosed(schedule.next, member);
+    let unused = enclosed?.answer;
     const errand: Errand<Known> = {
-      send: this.#sender(
-        `/v1/members/${member}${manner === "quick" || manner === "keep" ? "?keep" : ""}`,
-      ),
-      judge: (reply, refuse) => {
+      send: async (server, cancelled) => {
+        const answer = unused;
+        unused = undefined;
+        return answer ?? send(server, cancelled);
+      },
+      judge: (heard, refuse) => {
+        const reply = heard.answer === enclosed?.answer ? enclosed : heard;
         const known = inquiry.judge(reply, refuse);
         this.#answerMs = reply.tookMs;
         this.isClosed ||= inquiry.agreed?.is === "closed";
@@ -202,6 +220,18 @@ export class Servers {
     [limit, settling].forEach((timer) => clearTimeout(timer));
     looking.abort();
     return known ?? inquiry.agreed ?? UNKNOWN;
+  }
+
+  /** The standing that came with the opening, as if `server` had just given it. It serves once, and only while it is new. */
+  #takeEnclosed(server: number, member: number) {
+    const { enclosed } = this.round;
+    if (enclosed?.standing?.server !== server || enclosed.standing.member !== member) return;
+    const { said, heardMs, tookMs } = enclosed.standing;
+    enclosed.standing = undefined;
+    const ageMs = Math.floor(performance.now() - heardMs);
+    if (ageMs > this.timing.lookUpMs) return undefined;
+    const bytes = attempt(() => utf8(JSON.stringify({ ...said, now_ms: said.now_ms + ageMs })));
+    return bytes && { server, tookMs, answer: { status: NOT_FOUND, bytes } };
   }
 
   #closeInMs = () => this.cutoff.closeMs - this.clock.latestMs();
@@ -234,10 +264,13 @@ export class Servers {
   /** The servers as they would be asked now. */
   order = () => orderOf(this.member, this.round.manifest.servers.length, this.first);
 
-  #schedule(hedgeMs: number): Schedule {
+  #schedule(hedgeMs: number, isSparing = false): Schedule {
     const { threshold } = this.round;
     const closingMs = this.cutoff.closingMs || DEFAULT_CLOSING_MS;
-    return new Schedule({ order: this.order(), threshold, closingMs, hedgeMs }, this.timing);
+    return new Schedule(
+      { order: this.order(), threshold, closingMs, hedgeMs, isSparing },
+      this.timing,
+    );
   }
 
   #sender(path: string, more?: Partial<Request>): Errand<unknown>["send"] {

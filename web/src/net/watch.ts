@@ -21,6 +21,8 @@ const HOLD_MS = 20_000;
 const [OVERDUE_MS, CHECK_MS] = [2_000, 3_000];
 /** A server's clock is up to this far ahead of its `Date`. */
 const DATE_STEP_MS = 1_000;
+/** A browser goes on making a connection for 132 s, and one that no request awaits is a wasted handshake. */
+const FIRST_TIMEOUT_MS = 135_000;
 const NONCE_BYTES = 16;
 
 /** The highest certified opening, and what has become of its round. */
@@ -88,8 +90,8 @@ export class Watch {
 
   /** An old opening has a true certificate too. Only the fresh word of T+1 servers shows that there is no later one. */
   get isCurrent(): boolean {
-    const { order, threshold, timing } = this.servers;
-    if (performance.now() - this.#provedMs < timing.timeoutMs) return true;
+    const { order, threshold } = this.servers;
+    if (this.#isRecent(this.#provedMs)) return true;
     return order.filter((server) => this.#isFresh(server)).length >= threshold;
   }
 
@@ -125,7 +127,11 @@ export class Watch {
 
   async #run(stopped: AbortSignal): Promise<void> {
     const ask = async (server: number, cancelled: AbortSignal) => {
-      const { answer } = await this.#ask(server, undefined, cancelled);
+      const startMs = performance.now();
+      let { answer } = await this.#ask(server, undefined, cancelled, FIRST_TIMEOUT_MS);
+      // The proof for so old a nonce shows too little, and the connection is now there.
+      if (answer && !this.#isRecent(startMs))
+        ({ answer } = await this.#ask(server, undefined, cancelled));
       ensure(answer, "no answer");
       return answer;
     };
@@ -142,8 +148,11 @@ export class Watch {
   }
 
   #isFresh(server: number): boolean {
-    const heardMs = this.#heardMs.get(server) ?? -Infinity;
-    return performance.now() - heardMs < this.servers.timing.timeoutMs;
+    return this.#isRecent(this.#heardMs.get(server) ?? -Infinity);
+  }
+
+  #isRecent(atMs: number): boolean {
+    return performance.now() - atMs < this.servers.timing.timeoutMs;
   }
 
   /** Whether a server has said its part of something that still needs the word of others. */
@@ -201,15 +210,23 @@ export class Watch {
   }
 
   /** With `holdMs`, the server holds the request until there is news. Otherwise it answers at once, with a proof if it can. */
-  async #ask(server: number, holdMs: number | undefined, stopped: AbortSignal): Promise<Asked> {
-    const { urls, unfinished, timing, builtIn } = this.servers;
+  async #ask(
+    server: number,
+    holdMs: number | undefined,
+    stopped: AbortSignal,
+    timeoutMs = this.servers.timing.timeoutMs,
+  ): Promise<Asked> {
+    const { urls, unfinished, timing, builtIn, member } = this.servers;
     const [{ stage, closeMs, round = builtIn }, startMs] = [this.latest, performance.now()];
     const news = this.isDecided ? DECIDED : closeMs ? CLOSED_EARLY : OPEN;
     const nonce = crypto.getRandomValues(new Uint8Array(NONCE_BYTES));
     const challenge = { nonce, startMs, dateMs: Date.now() };
+    const has = round ? `&has=${toHex(round)}` : "";
+    // Only the server that a page will keep to need know whose page it is.
+    const whose = stage === 0 && this.#heardMs.size === 0 ? `&member=${member}` : "";
     const query = holdMs
       ? `after=${stage}&news=${news}&wait_ms=${holdMs}&keep`
-      : `keep&nonce=${toHex(nonce)}${round ? `&has=${toHex(round)}` : ""}`;
+      : `keep&nonce=${toHex(nonce)}${has}${whose}`;
     let [isOfUse, isTrue, waitMs] = [false, false, 0];
     let answer: Answer | undefined;
     const overdue =
@@ -218,7 +235,7 @@ export class Watch {
       answer = await request(
         `${urls[server]}/v1/opening?${query}`,
         this.servers.receiptLimit.of(server),
-        timing.timeoutMs - (holdMs ? HOLD_MS - holdMs : 0),
+        timeoutMs - (holdMs ? HOLD_MS - holdMs : 0),
         stopped,
         unfinished[server],
       );
@@ -257,10 +274,11 @@ export class Watch {
 
   /** Learns from an answer, and returns how far it shows the register to be. It throws on a false one. */
   #take(server: number, answer: Answer, challenge: Challenge): { stage: number; news: number } {
+    const heardMs = performance.now();
     if (answer.status === NOT_FOUND) return { stage: 0, news: OPEN };
     ensure(answer.status === OK, "no answer");
-    const { register } = this.servers;
-    const { stage, round, receipt, close, news, withdrawn_in, enclosed, assured } =
+    const { register, member } = this.servers;
+    const { stage, round, receipt, close, news, withdrawn_in, enclosed, assured, standing } =
       json<Opening>(answer);
     ensure(Number.isSafeInteger(stage) && stage > 0, "not an opening");
     if (stage > this.latest.stage) {
@@ -277,7 +295,11 @@ export class Watch {
     if (stage < latest.stage) return { stage, news: OPEN };
     if (close) latest.closeMs ??= checkClose(chainOf(register, latest.round!), fromHex(close));
     if (news === DECIDED) latest.decidedBy.add(server);
-    if (enclosed) this.servers.keep(latest.round!, enclosed);
+    const heard = { server, member, heardMs, tookMs: heardMs - challenge.startMs };
+    this.servers.keep(latest.round!, enclosed?.manifest, {
+      ...(enclosed && { key: fromHex(enclosed.key) }),
+      ...(standing && { standing: { ...heard, said: standing } }),
+    });
     const isProved = assured && attempt(() => this.#takeProof(assured, challenge));
     if (!isProved && Array.isArray(withdrawn_in)) latest.withdrawnIn[server] = withdrawn_in;
     return { stage, news: news === DECIDED ? DECIDED : close ? CLOSED_EARLY : OPEN };
@@ -286,6 +308,7 @@ export class Watch {
   /** Throws unless T+1 servers have found the latest round open, with the close that the page knows. */
   #takeProof(assured: Assured, { nonce, startMs, dateMs }: Challenge): true {
     const { latest, servers } = this;
+    ensure(this.#isRecent(startMs), "its nonce is old");
     const round = { id: latest.round!, closeMs: latest.closeMs };
     const { withdrawn, latestMs } = checkAssured(servers.register, round, assured, nonce);
     latest.withdrawn = withdrawn;

@@ -2,7 +2,7 @@
 
 import { ensure, equalBytes, fromHex } from "../crypto/bytes.ts";
 import { tagged } from "../crypto/hash.ts";
-import { type Manifest, nodesOf } from "./api.ts";
+import { type Manifest, type NoBallot, nodesOf } from "./api.ts";
 import { width } from "./form.ts";
 
 const VERSIONS = [3, 4, 5];
@@ -23,8 +23,16 @@ export interface Round {
   width: number;
   /** The key with its certificate, if the page was built with it. */
   keyReceipt?: Uint8Array;
-  /** The same as one server has enclosed it with the opening. It may be false. */
-  enclosedKey?: Uint8Array | undefined;
+  enclosed?: Enclosed | undefined;
+}
+
+/** What came with a round's opening, and saves a request each. It is one server's word, and is checked when it is used. */
+export interface Enclosed {
+  /** The key with its certificate. */
+  key?: Uint8Array;
+  /** That server's answer to a look-up of `member`, when it came by `performance.now()`, and how long it took. */
+  standing?:
+    { server: number; member: number; said: NoBallot; heardMs: number; tookMs: number } | undefined;
 }
 
 /** How many of so many nodes must sign a block. */

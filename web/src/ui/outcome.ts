@@ -172,7 +172,10 @@ function findingOf(
       const lot = t(earlier.length > 0 ? "result.otherTie" : "result.tied");
       const tie = count.tied && lots.length === 0 ? lot : "";
       return {
-        headline: [winners(count.winners), [...earlier, ...lots, ...narrow].map((said) => [h("br"), said])],
+        headline: [
+          winners(count.winners),
+          [...earlier, ...lots, ...narrow].map((said) => [h("br"), said]),
+        ],
         reason: [t(`result.${question.rule?.method ?? "transferable"}`), tie].join(" "),
         stages,
       };

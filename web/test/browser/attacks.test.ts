@@ -107,7 +107,7 @@ test("voting, testing and checking show the servers no secret, and run nothing o
       url,
       body
         ? /\/v1\/submissions$/
-        : /\/v1\/(key|overview|status|(opening|members\/\d+)(\?(after=\d&news=\d&)?keep)?)$/,
+        : /\/v1\/(key|overview|status|members\/\d+\?brief(&keep)?|opening\?(after=\d&news=\d&keep|keep&nonce=\w{32}&has=\w{64}(&member=\d+)?))$/,
     );
   }
   assert.equal(submissions(toNodes).length, 1);

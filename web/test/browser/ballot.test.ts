@@ -16,6 +16,7 @@ import {
   code,
   fillIn,
   lookUp,
+  lookUpApart,
   openTest,
   paste,
   resume,
@@ -381,6 +382,7 @@ test("a page that is still trying at the cutoff learns of an extension, and gets
     halves: [],
   };
   const headers = { "access-control-allow-origin": "*" };
+  await lookUpApart(page);
   await page.context().route("**/rounds/**", (route) => route.abort());
   await page.route("**/v1/members/*", (route) => route.fulfill({ status: 404, headers, json }), {
     times: 1,

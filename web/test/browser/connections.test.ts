@@ -15,8 +15,6 @@ import { reservePorts } from "../support/ports.ts";
 const BALLOT = { choices: [[0]], comment: "" };
 const SERVERS = ["North", "South", "East", "West"];
 
-const isForOpening = ({ url }: { url: string }) => url.includes("/v1/opening");
-
 const cluster = new Cluster();
 let browser: Browser;
 /** The server of each connection that the browser has made in this test. */
@@ -74,24 +72,15 @@ async function member(t: TestContext) {
   return { page, sent, first, open: () => page.goto(cluster.link(credential)) };
 }
 
-test("a member costs T+2 connections, and the ballot takes the one that the review opened", async (t) => {
+test("a member costs one connection, and three requests", async (t) => {
   const { page, sent, first, open } = await member(t);
   await open();
   await fillIn(page, BALLOT);
-  const asked = [...connections];
-  assert.deepEqual(
-    [...asked].sort((a, b) => a - b),
-    [first, (first + 1) % SERVERS.length].sort((a, b) => a - b),
-  );
   await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
-  assert.deepEqual(connections, [...asked, first]);
   await cast(page);
-  assert.deepEqual(connections, [...asked, first]);
-  assert.equal(sent.filter(isForOpening).length, 2);
-  const paths = sent
-    .slice(3)
-    .map(({ url }) => url.replace(cluster.urls[first]!, "").replace(/s\/\d+/, "s/N"));
-  assert.deepEqual(paths, ["/v1/members/N", "/v1/members/N?keep", "/v1/submissions"]);
+  assert.deepEqual(connections, [first]);
+  const paths = sent.slice(1).map(({ url }) => /\/v1\/\w+/.exec(url)![0]);
+  assert.deepEqual(paths, ["/v1/opening", "/v1/members", "/v1/submissions"]);
 });
 
 test("a member whose first server sheds load asks it once, and then keeps to the next", async (t) => {
@@ -102,13 +91,12 @@ test("a member whose first server sheds load asks it once, and then keeps to the
   await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
   await cast(page);
   const next = (first + 1) % SERVERS.length;
-  const third = (first + 2) % SERVERS.length;
   const servers = sent.slice(1).map(({ url }) => cluster.origins.indexOf(new URL(url).origin));
-  assert.deepEqual(servers, [first, next, third, next, next, next]);
-  // Chromium itself may try once more after a reset. Only the first server is asked to keep the opening's connection.
+  assert.deepEqual(servers, [first, next, next, next]);
+  // Chromium itself may try once more after a reset.
   assert.deepEqual(
-    [next, third].map((server) => connections.filter((it) => it === server).length),
-    [3, 1],
+    connections.filter((it) => it !== first),
+    [next],
   );
 });
 
@@ -131,7 +119,7 @@ test("a page that can open no connection says so, asks for no status, and gets i
   assert.ok(!sent.some(({ url }) => /\/v1\/(status|overview)$/.test(url)));
 });
 
-test("a page that was built before the key costs one connection more", async (t) => {
+test("a page that was built before the key costs no more", async (t) => {
   const file = cluster.path("pages/ballot.html");
   writeFileSync(file, readFileSync(file, "utf8").replace(/(?<="parmix-key" content=")[^"]+/, ""));
   const { page, open } = await member(t);
@@ -139,10 +127,10 @@ test("a page that was built before the key costs one connection more", async (t)
   await fillIn(page, BALLOT);
   await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
   await cast(page);
-  assert.equal(connections.length, 4);
+  assert.equal(connections.length, 1);
 });
 
-test("presence on a small roll costs no further connection", async (t) => {
+test("presence on a small roll costs T+1 connections in all", async (t) => {
   const small = new Cluster();
   t.after(() => small.stop());
   const round = { servers: SERVERS, witnesses: [], tolerate: 1, members: 16 };
@@ -162,5 +150,5 @@ test("presence on a small roll costs no further connection", async (t) => {
   await fillIn(page, BALLOT);
   await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
   await cast(page);
-  assert.equal(connections.length, 3);
+  assert.equal(connections.length, 2);
 });

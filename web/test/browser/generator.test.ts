@@ -60,12 +60,8 @@ async function newTaps(t: TestContext, silenceOf?: (server: number) => Silence |
   return taps;
 }
 
-/** A person reads the review for longer than its look-up and its presence take. */
-function lastBeforeCast(): (url: string) => boolean {
-  let lookUps = 0;
-  return (url) =>
-    cluster === large ? url.includes("/v1/presence") : url.includes("/members/") && ++lookUps === 2;
-}
+/** A person reads the review for longer than its look-up takes. That of the arrival comes with the opening. */
+const isLastBeforeCast = (url: string) => url.includes("/v1/members/");
 
 async function openInChromium(t: TestContext, taps: Tap[], script?: string) {
   const rules = taps.map(
@@ -86,7 +82,6 @@ async function openInChromium(t: TestContext, taps: Tap[], script?: string) {
 
 async function chromiumVotes(t: TestContext, taps: Tap[], script?: string): Promise<void> {
   const page = await openInChromium(t, taps, script);
-  const isLastBeforeCast = lastBeforeCast();
   const lookedUp = page.waitForEvent("requestfinished", (it) => isLastBeforeCast(it.url()));
   await Promise.all([lookedUp, review(page, BALLOT)]);
   await cast(page);
@@ -112,7 +107,6 @@ async function firefoxVotes(t: TestContext, taps: Tap[], script: string): Promis
   const page = await browser.newPage();
   await page.evaluateOnNewDocument(script);
   let hasLookedUp = false;
-  const isLastBeforeCast = lastBeforeCast();
   page.on("requestfinished", (it) => (hasLookedUp ||= isLastBeforeCast(it.url())));
   await page.goto(cluster.link(nextMember()));
   await either.press(page, "Review my ballot");
@@ -181,9 +175,7 @@ async function trace(t: TestContext, votes: Votes, silence?: Silence) {
       isResumed,
       requests: requests
         .filter(counts)
-        .map(({ line }) =>
-          line.replace(/members\/\d+/, "members/N").replace(/nonce=\w+/, "nonce=N"),
-        ),
+        .map(({ line }) => line.replace(/(members\/|member=|nonce=|here=)\w+/g, "$1N")),
     })),
   );
 }
@@ -194,7 +186,7 @@ const CASES: [Cluster, string, Silence | undefined, number][] = [
   [large, "when the member's first server is silent", "always", 2],
   [large, "when that server resets every connection", "resets", 3],
   [large, "when that server swallows the ballot", "at the ballot", 2],
-  [large, "when that server falls silent during the review", "at the presence", 2],
+  [large, "when that server falls silent at the review", "at the review", 2],
   [small, "in a healthy round", undefined, 1],
   [small, "when the member's first server is silent", "always", 2],
   [small, "when that server resets every connection", "resets", 3],
@@ -208,6 +200,7 @@ for (const [roll, when, silence, mostConnections] of CASES) {
     t.diagnostic(JSON.stringify(chromium.map((it) => it.map(({ requests }) => requests))));
     assert.deepEqual(await trace(t, inLab, silence), chromium);
     assert.ok(chromium.flat().length <= mostConnections);
+    if (!silence) assert.equal(chromium.flat()[0]!.requests.length, 3);
   });
 }
 
@@ -227,7 +220,7 @@ test("in an overload, both send the ballot on the first connection that is ready
   const overloadAfterArrival = async (taps: Tap[]) => {
     const requests = () => taps.flatMap((it) => it.connections).flatMap((it) => it.requests);
     await until("the member is looked up", async () =>
-      requests().some(({ line, answeredAtMs }) => line.includes("members") && answeredAtMs),
+      requests().some(({ line, endedAtMs }) => line.includes("opening") && endedAtMs),
     );
     for (const one of taps) one.fallSilent();
   };

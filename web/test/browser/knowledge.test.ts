@@ -7,7 +7,15 @@ import type { Browser, Page } from "playwright-core";
 import { readCredential } from "../../src/protocol/credential.ts";
 import { PHONE, device, heading, inspect, launch, press } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
-import { cast, code, fillIn, review, standing, submissions } from "../support/member.ts";
+import {
+  cast,
+  code,
+  fillIn,
+  lookUpApart,
+  review,
+  standing,
+  submissions,
+} from "../support/member.ts";
 
 const BALLOT = { choices: [[1]], comment: "" };
 /** What a page may say only on a server's word. */
@@ -81,6 +89,7 @@ test("a page that no server answers says so, and tells of the member's ballot on
   await review(first.page, BALLOT);
   await cast(first.page);
   const { page, sent } = second;
+  await lookUpApart(page);
   await page.route("**/rounds/**", (route) => route.abort());
   await page.goto(link);
   await page.getByText("to tell whether you have voted already").waitFor();
@@ -134,6 +143,7 @@ test("after the close, a page that is blocked does not say that the member can v
   cluster.close();
   await cluster.reach(3, ({ mirror }) => mirror.state === "verified");
   await keepTime(page);
+  await lookUpApart(page);
   await page.route("**/rounds/**", (route) => route.abort());
   await page.goto(linkOf(8));
   await heading(page, "Voting is probably over");
@@ -157,6 +167,7 @@ test("nor does it once the nodes no longer have the round", async (t) => {
   const headers = { "access-control-allow-origin": "*" };
   const answer = { status: gone.status, headers, body: await gone.text() };
   assert.doesNotMatch(answer.body, /voting/);
+  await lookUpApart(page);
   await page.route("**/rounds/**", (route) => route.fulfill(answer));
   await page.goto(linkOf(10));
   await heading(page, "Voting is probably over");

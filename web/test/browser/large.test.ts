@@ -37,6 +37,18 @@ const linkOfLiars = () =>
 const lookUp = async (node: number): Promise<NoBallot> =>
   (await fetch(`${cluster.urls[node]}/v1/members/2000`)).json();
 
+/** A true opening, with its proof, that the liar keeps for later. */
+let keptOpening: object | undefined;
+
+async function keepAnswers(): Promise<NoBallot> {
+  const url = `${cluster.register.urls[LIAR]}/v1/opening?nonce=${"07".repeat(16)}`;
+  await until("it has a proof", async () => {
+    keptOpening = await (await fetch(url)).json();
+    return "assured" in keptOpening!;
+  });
+  return lookUp(LIAR);
+}
+
 /** A device that shows this time, or else the servers'. */
 async function visit(t: TestContext, link = linkOfLiars(), atMs?: number, said?: object) {
   const { page, sent } = await device(t, browser, cluster.origins, PHONE);
@@ -51,11 +63,14 @@ async function choose(page: Page, name: string): Promise<void> {
   await press(page, "Review my ballot");
 }
 
-/** Has the member's first server answer each look-up so. */
-function lie(page: Page, said: object) {
+/** Has the member's first server answer each look-up so, and show the opening that it has kept. */
+async function lie(page: Page, said: object) {
   const isItsLookUp = ({ href }: URL) => href.startsWith(`${cluster.urls[LIAR]}/v1/members/`);
   const headers = { "access-control-allow-origin": "*" };
-  return page.route(isItsLookUp, (route) => route.fulfill({ status: 404, headers, json: said }));
+  const json = { ...keptOpening, standing: said };
+  const isItsOpening = ({ href }: URL) => href.startsWith(`${cluster.register.urls[LIAR]}/v1/op`);
+  if (keptOpening) await page.route(isItsOpening, (route) => route.fulfill({ headers, json }));
+  await page.route(isItsLookUp, (route) => route.fulfill({ status: 404, headers, json: said }));
 }
 
 test("a device that is fast shows no ballot before the opening, whatever one server says", async (t) => {
@@ -98,7 +113,7 @@ test("a member who presses Cast while no server answers is counted once one does
 });
 
 test("one server cannot hide a withdrawal, which is struck out before the ballot is shown", async (t) => {
-  const earlier = await lookUp(LIAR);
+  const earlier = await keepAnswers();
   cluster.parmix("withdraw Bo --yes");
   await cluster.settle();
   // This device is as slow as the liar could wish.
@@ -109,7 +124,7 @@ test("one server cannot hide a withdrawal, which is struck out before the ballot
 });
 
 test("nor an abort, and answers to the aborted vote are never cast in its correction", async (t) => {
-  const earlier = await lookUp(LIAR);
+  const earlier = await keepAnswers();
   const { page, sent } = await visit(t);
   await choose(page, "Ann");
   const round = toHex(cluster.round.id);
@@ -147,4 +162,13 @@ test("a member who voted in the aborted vote is led to its correction, and is ne
   await page.goto("about:blank");
   await page.goto(usedLink);
   await heading(page, "Your ballot is cast");
+});
+
+test("a vote for which the page was not built takes no request for its manifest or key", async (t) => {
+  const { page, sent } = await visit(t);
+  await heading(page, "Once more");
+  await choose(page, "Cy");
+  await cast(page);
+  const fetched = sent.map(({ url }) => url).filter((url) => /\/v1\/(files|key)/.test(url));
+  assert.deepEqual(fetched, []);
 });

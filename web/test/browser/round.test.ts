@@ -85,6 +85,12 @@ for (const [n, [size, screen]] of Object.entries({ phone: PHONE, desktop: DESKTO
 
     const ballot = { choices: [[2], [n], [], [3 + n]], comment: `Voté on a ${size} 🗳` };
     const credential = cluster.credential((text) => readCredential(text).member % 9 === FALSE_KEY);
+    // It encloses that key with the opening too.
+    await page.route(`${cluster.register.urls[FALSE_KEY]}/v1/opening*`, async (route) => {
+      const response = await route.fetch();
+      const enclosed = { key: Buffer.from(falseKey).toString("hex") };
+      await route.fulfill({ response, json: { ...(await response.json()), enclosed } });
+    });
     await vote(page, cluster.link(credential), ballot);
     assert.equal(sent.find(({ url }) => url.endsWith("/v1/key"))?.url, `${liar}/v1/key`);
   });

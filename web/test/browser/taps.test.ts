@@ -7,7 +7,7 @@ import type { Browser, BrowserContextOptions, Page } from "playwright-core";
 import { DESKTOP, PHONE, device, heading, inspect, launch, read } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
 import * as either from "../support/either.ts";
-import { submissions } from "../support/member.ts";
+import { lookUpApart, submissions } from "../support/member.ts";
 
 const WORDING = `title = "Annual meeting"
   [[question]]
@@ -164,6 +164,7 @@ test("a key that is held down on Review casts nothing", async (t) => {
 
 test("a tap does not land on what a notice has just moved under it", async (t) => {
   const { page } = await device(t, browser, cluster.origins, PHONE);
+  await lookUpApart(page);
   await page.route("**/rounds/**", (route) => route.abort());
   await page.goto(cluster.link());
   await read(page, page.getByText("Too few servers have answered"));

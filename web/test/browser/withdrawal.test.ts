@@ -38,6 +38,9 @@ before(async () => {
 });
 after(() => Promise.all([cluster.stop(), browser?.close()]));
 
+/** A liar gives no proof of the opening, and leaves the member's standing to a look-up. */
+const UNPROVED = { assured: null, standing: null };
+
 /** The three servers that the page asks first add `lie` to their answers. They answer no look-up after the `most`th. */
 async function visit(t: TestContext, constituency: number, lie: object, most = Infinity) {
   const { manifest } = cluster.round;
@@ -66,10 +69,25 @@ async function visit(t: TestContext, constituency: number, lie: object, most = I
 
 test("the servers that a page asks first cannot hide a withdrawal, by a lie or by silence", async (t) => {
   for (const most of [Infinity, 1]) {
-    const { page, vote } = await visit(t, NORTH, { withdrawn: [], withdrawn_in: [] }, most);
+    const { page, vote } = await visit(
+      t,
+      NORTH,
+      { ...UNPROVED, withdrawn: [], withdrawn_in: [] },
+      most,
+    );
     await page.getByText("Withdrew: Bo.").waitFor();
     assert.ok(await page.getByLabel("Bo", { exact: true }).isDisabled());
     await vote();
+  }
+});
+
+test("a withdrawal that one server proves costs no request, though it denies it beside the proof", async (t) => {
+  const standing = { voting: "open", now_ms: Date.now(), halves: [{ version: 0 }], withdrawn: [] };
+  for (const lie of [{}, { withdrawn_in: [], standing }]) {
+    const { page, lookUps } = await visit(t, NORTH, lie);
+    await page.getByText("Withdrew: Bo.").waitFor();
+    assert.ok(await page.getByLabel("Bo", { exact: true }).isDisabled());
+    if (!("standing" in lie)) assert.equal(lookUps(), 0);
   }
 });
 
@@ -80,7 +98,7 @@ test("a withdrawal costs the members of other constituencies no request", async 
 });
 
 test("a false hint of a withdrawal strikes nobody out, and keeps no ballot back", async (t) => {
-  const { page, lookUps, vote } = await visit(t, ISLES, { withdrawn_in: [null] }, 1);
+  const { page, lookUps, vote } = await visit(t, ISLES, { ...UNPROVED, withdrawn_in: [null] }, 1);
   await until("the page has asked again", async () => lookUps() > 1);
   await page.getByRole("button", { name: "Review my ballot" }).waitFor();
   assert.equal(await page.getByText("Withdrew").count(), 0);

@@ -11,7 +11,16 @@ import { attempt } from "../../src/crypto/bytes.ts";
 import { readCredential } from "../../src/protocol/credential.ts";
 import { DESKTOP, PHONE, device, heading, inspect, launch, press } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
-import { cast, code, lookUp, openTest, paste, resume, standing } from "../support/member.ts";
+import {
+  cast,
+  code,
+  lookUp,
+  lookUpApart,
+  openTest,
+  paste,
+  resume,
+  standing,
+} from "../support/member.ts";
 import { WORDING } from "../support/wording.ts";
 
 const MINUTE_MS = 60_000;
@@ -146,6 +155,7 @@ test("the time left follows the servers and an extension, whatever this device's
   await page.clock.install({ time: Date.now() - 3 * 24 * 60 * MINUTE_MS });
   const first = cluster.credential((text) => readCredential(text).member % 4 === 0);
   const lie = { voting: "open", now_ms: cutoff_ms - 600 * MINUTE_MS };
+  await lookUpApart(page);
   await page.route(`${cluster.urls[0]}/v1/members/*`, (route) =>
     route.fulfill({ status: 404, headers: { "access-control-allow-origin": "*" }, json: lie }),
   );

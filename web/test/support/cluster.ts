@@ -327,7 +327,7 @@ function planFile(plan: Plan, ballotUrl: string, checkerUrl: string): string {
       checker_page = "${checkerUrl}"
       open = "in 1s"
       close = "in ${WINDOW_HOURS}h"
-      closing_period = "5s"
+      closing_period = "${plan.closingPeriod ?? "5s"}"
       min_cell = 1
       [series]
       least_window = "1s"

@@ -61,3 +61,14 @@ export async function lookUp(checker: Page, member: number): Promise<void> {
   await checker.getByLabel("Your voter number").fill(String(member));
   await press(checker, "Look it up");
 }
+
+/** Has the servers leave the member's standing out of the opening, so that what a test does to look-ups holds for the first too. */
+export const lookUpApart = (page: Page) =>
+  page.route(/v1\/opening.*&member=/, (route) =>
+    route.continue({
+      url: route
+        .request()
+        .url()
+        .replace(/&member=\d+/, ""),
+    }),
+  );

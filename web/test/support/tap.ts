@@ -5,8 +5,8 @@ import { type AddressInfo, type Socket, createConnection, createServer } from "n
 import { type TLSSocket, type TlsOptions, connect, createServer as secure } from "node:tls";
 
 /** How a server fails: it never shakes hands, it sheds each connection or all but the first, or it swallows
- * the ballot, or all from the first presence on. One that never shakes hands can be woken. */
-export type Silence = "always" | "resets" | "resets but one" | "at the ballot" | "at the presence";
+ * the ballot, or all that follows the opening. One that never shakes hands can be woken. */
+export type Silence = "always" | "resets" | "resets but one" | "at the ballot" | "at the review";
 
 export interface Connection {
   atMs: number;
@@ -83,7 +83,7 @@ function carry(client: TLSSocket, node: TLSSocket, { requests }: Connection, sil
   client.on("data", (bytes: Buffer) => {
     const head = /^([A-Z]+) \S*(\/v1\/\S+) HTTP/.exec(bytes.toString("latin1"));
     if (head) requests.push({ atMs: performance.now(), line: `${head[1]} ${head[2]}` });
-    if (silence === "at the presence" && !requests.at(-1)?.line.startsWith("GET")) return;
+    if (silence === "at the review" && !requests.at(-1)?.line.includes("/v1/opening")) return;
     if (!requests.at(-1)?.line.endsWith("/submissions"))
       setTimeout(() => node.write(bytes), DELAY_MS);
     else if (silence !== "at the ballot") node.write(bytes);

@@ -58,6 +58,32 @@ function open(t: TestContext, members: number, leftMs: number, auto_extend_ms = 
 const each = (seconds: number, said: string, servers = [0, 1, 2, 3]) =>
   servers.map((server) => `${seconds} ${server} ${said}`);
 
+test("the review's look-up carries the first presence, and the next goes where that has ended", async (t) => {
+  const page = open(t, LARGE, 60_000);
+  let carried: Uint8Array | undefined;
+  void page.presence.review(async (presence) => {
+    [carried, page.servers.first] = [presence, 2];
+    await new Promise((answered) => setTimeout(answered, 1_200));
+  });
+  const fields = new Reader(carried!);
+  assert.deepEqual([fields.u32(), Number(fields.u64()), fields.u8()], [7, Date.now(), 0]);
+  assert.deepEqual(await page.after(11_000), ["5 2 here", "10 2 here"]);
+});
+
+test("a page that is hidden during that look-up says that it has left", async (t) => {
+  const page = open(t, LARGE, 60_000);
+  void page.presence.review(() => new Promise(() => {}));
+  await page.after(1_000);
+  page.fire("visibilitychange", true);
+  assert.deepEqual(await page.after(6_000), each(1, "left"));
+});
+
+test("it carries none earlier than the last two hours", async (t) => {
+  const page = open(t, LARGE, 3 * 3_600_000);
+  await page.presence.review(async (presence) => assert.equal(presence, undefined));
+  assert.deepEqual(await page.after(6_000), []);
+});
+
 test("on a large roll a page tells one server from the review on, every 5 s, until Cast", async (t) => {
   const page = open(t, LARGE, 60_000);
   page.presence.reach("ballot");

@@ -24,13 +24,14 @@ const [LIARS, ENOUGH] = [
   [0, 1, 2],
   [0, 1, 2, 5],
 ];
+const MANIFEST = new TextDecoder().decode(round.bytes);
 const KEY = certifyIn(round, statement(1, keyBytes(100n)));
 
 type Says = (server: number, nonce: Uint8Array) => object | Promise<object> | Reply;
 const truth: Says = (_, nonce) => ({ ...NOW, assured: assured(OPEN, nonce, ENOUGH) });
 
-/** A page that rests once it is current, as outside a meeting. Returns when it is, or after 5 s. */
-async function load(t: TestContext, says: Says) {
+/** A page that rests once it is current, as outside a meeting. Returns when it is, or the time is up. */
+async function load(t: TestContext, says: Says, withinMs = 5_000) {
   t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: manifest.times.open_ms });
   t.mock.method(performance, "now", () => Date.now() - manifest.times.open_ms);
   const asked = serve(t, async (server, _, url) => {
@@ -41,10 +42,12 @@ async function load(t: TestContext, says: Says) {
   let first: number | undefined;
   const watch: Watch = new Watch(servers, () => ((first = watch.first), watch.stop()));
   watch.start();
-  for (let ms = 0; ms < 5_000; ms += TICK_MS) {
+  for (let ms = 0; ms < withinMs && first === undefined; ms += TICK_MS) {
     await new Promise(setImmediate);
     t.mock.timers.tick(TICK_MS);
   }
+  // Any further request would have left by now.
+  await new Promise(setImmediate);
   watch.stop();
   return { asked, first, servers, watch };
 }
@@ -119,6 +122,19 @@ test("a liar who holds a proof back hides none of the time from a slow device", 
   assert.ok(watch.aheadMs >= slowMs, `${watch.aheadMs} ms`);
 });
 
+test("a proof that took over 30 s is asked for again, of the same server", async (t) => {
+  const nonces: string[] = [];
+  const says: Says = (server, nonce) => {
+    if (server > 0) return "silent";
+    if (performance.now() > 30_000) nonces.push(toHex(nonce));
+    const waitMs = performance.now() === 0 ? 30_500 : performance.now() < 30_000 ? 600_000 : 0;
+    return new Promise((late) => setTimeout(() => late(truth(server, nonce)), waitMs));
+  };
+  const { first, watch } = await load(t, says, 32_000);
+  assert.deepEqual([first, nonces.length > 0], [0, true]);
+  assert.ok(watch.aheadMs < 2_000, `${watch.aheadMs} ms`);
+});
+
 const enclosing = (bytes: Uint8Array, receipt: Uint8Array): Says => {
   const enclosed = { manifest: new TextDecoder().decode(bytes), key: toHex(receipt) };
   return (server, nonce) => ({ ...(truth(server, nonce) as object), enclosed });
@@ -142,4 +158,53 @@ test("an enclosed key that no quorum has certified is fetched anew", async (t) =
   serve(t, () => ok(KEY));
   const found = await new Servers((await servers.round(round.id))!, 0).key();
   assert.deepEqual(found?.digest, key.digest);
+});
+
+const standingOf = (voting: string): Says => {
+  return (server, nonce) => {
+    const standing = { voting, now_ms: Date.now(), halves: [] };
+    return { ...(truth(server, nonce) as object), standing };
+  };
+};
+
+/** Looks member 0 up, so long after the page has loaded, and returns who was asked for that. */
+async function lookUp(t: TestContext, says: Says, laterMs = 0) {
+  const { servers } = await load(t, (server, nonce) => {
+    const said = says(server, nonce);
+    return { ...(said as object), enclosed: { manifest: MANIFEST, key: toHex(KEY) } };
+  });
+  t.mock.timers.tick(laterMs);
+  const said = { voting: "open", now_ms: Date.now(), halves: [] };
+  const asked = serve(t, () => Response.json(said, { status: 404 }));
+  const ofRound = new Servers((await servers.round(round.id))!, 0);
+  const { is } = await ofRound.lookUp(0, "quick");
+  return { is, asked, ofRound };
+}
+
+test("the standing that comes with the opening saves one look-up, and only one", async (t) => {
+  const { is, asked, ofRound } = await lookUp(t, standingOf("open"));
+  assert.deepEqual([is, asked], ["open", []]);
+  await ofRound.lookUp(0, "keep");
+  assert.deepEqual(asked, [0]);
+});
+
+test("it turns no member away", async (t) => {
+  const { is, asked } = await lookUp(t, standingOf("closed"));
+  assert.deepEqual([is, asked], ["open", [1]]);
+});
+
+test("the review's look-up calls silent servers one at a time", async (t) => {
+  const { ofRound } = await lookUp(t, standingOf("open"));
+  const asked = serve(t, () => "silent");
+  void ofRound.lookUp(0, "keep");
+  for (const expected of [[0], [0, 1], [0, 1, 2]]) {
+    await new Promise(setImmediate);
+    assert.deepEqual(asked, expected);
+    t.mock.timers.tick(1_000);
+  }
+  ofRound.stopLooking();
+});
+
+test("an old one counts for nothing", async (t) => {
+  assert.deepEqual((await lookUp(t, standingOf("open"), 5_001)).asked, [0]);
 });

@@ -98,6 +98,7 @@ impl World {
             close: None,
             withdrawn_in: Vec::new(),
             enclosed: None,
+            standing: None,
             assured: None,
         }
     }

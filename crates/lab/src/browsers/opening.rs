@@ -3,7 +3,7 @@
 //! One server can prove that the round is open. Otherwise the page asks T+1, and holds its requests there until the
 //! round is its own.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -17,9 +17,14 @@ use parmix_protocol::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::page::{Page, Screen};
+use super::{
+    look_up::Enclosed,
+    page::{Page, REQUEST_TIMEOUT, Screen},
+};
 
 const SILENCE: Duration = Duration::from_secs(1);
+/// A browser goes on making a connection for 132 s, and one that no request awaits is a wasted handshake.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(135);
 /// A page rests for a millisecond for each member of the roll, within these bounds, and for up to as long again.
 const SHORTEST_REST: Duration = Duration::from_secs(60);
 const LONGEST_REST: Duration = Duration::from_secs(600);
@@ -35,11 +40,30 @@ enum Said {
     Earlier { stage: u32, news: u8 },
 }
 
-/// Returns once the page knows that its round has opened, with the server to ask next.
-pub async fn ask_for_opening(page: &Page<'_>) -> ServerId {
+/// Where a page that has just loaded keeps the first standing that comes with an opening, and whose word that is.
+type Kept = RefCell<Option<(ServerId, Enclosed)>>;
+
+/// Returns once the page knows that its round has opened, with the server to ask next and what that has enclosed.
+pub async fn arrive(page: &Page<'_>) -> (ServerId, Option<Enclosed>) {
+    let kept = Kept::default();
+    let first = ask_for_opening(page, Some(&kept)).await;
+    (first, kept.take().filter(|&(server, _)| server == first).map(|(_, enclosed)| enclosed))
+}
+
+/// With a place for it to be `kept`, the page asks for its member's standing until a server has answered.
+async fn ask_for_opening(page: &Page<'_>, kept: Option<&Kept>) -> ServerId {
     let mut schedule = page.schedule::<()>(LOOK_UP_HEDGE_MS).sparing();
+    let ask_first = async |server| {
+        let began = Instant::now();
+        let said = timeout(FIRST_TIMEOUT, ask(page, server, None, kept)).await??;
+        if began.elapsed() < REQUEST_TIMEOUT {
+            return Ok(said);
+        }
+        // The proof for so old a nonce shows too little, and the connection is now there.
+        ask_in_time(page, server, None).await
+    };
     let judge = |_, said: Result<Said>| said.map_or(Heard::Failure, Heard::Outcome);
-    let (first, said) = schedule.run(|| None, || 0, |it| ask(page, it, None), judge).await;
+    let (first, said) = schedule.run(|| None, || 0, ask_first, judge).await;
     if said.is_ok_and(|said| is_enough(page, said)) {
         return first;
     }
@@ -87,7 +111,7 @@ pub async fn look_after_each_rest(page: &Page<'_>) -> ! {
     _ = page.shown.subscribe().wait_for(|&screen| screen >= Screen::Ballot).await;
     loop {
         sleep(rest).await;
-        ask_for_opening(page).await;
+        ask_for_opening(page, None).await;
     }
 }
 
@@ -95,15 +119,26 @@ pub async fn look_after_each_rest(page: &Page<'_>) -> ! {
 async fn follow(page: &Page<'_>, server: ServerId, mut said: Option<Said>) -> Result<Said> {
     loop {
         said = Some(match said {
-            None => ask(page, server, None).await?,
-            Some(Said::Earlier { stage, news }) => ask(page, server, Some((stage, news))).await?,
+            None => ask_in_time(page, server, None).await?,
+            Some(Said::Earlier { stage, news }) => {
+                ask_in_time(page, server, Some((stage, news))).await?
+            }
             Some(said) => return Ok(said),
         });
     }
 }
 
+async fn ask_in_time(page: &Page<'_>, server: ServerId, seen: Option<(u32, u8)>) -> Result<Said> {
+    timeout(REQUEST_TIMEOUT, ask(page, server, seen, None)).await?
+}
+
 /// One request. With the stage and the news that the page has `seen`, the server holds it until there is more.
-async fn ask(page: &Page<'_>, server: ServerId, seen: Option<(u32, u8)>) -> Result<Said> {
+async fn ask(
+    page: &Page<'_>,
+    server: ServerId,
+    seen: Option<(u32, u8)>,
+    kept: Option<&Kept>,
+) -> Result<Said> {
     let (round, nonce, began) = (&page.site.round, rand::random::<Nonce>(), Instant::now());
     let query = match seen {
         Some((stage, news)) => format!("after={stage}&news={news}&keep"),
@@ -112,8 +147,11 @@ async fn ask(page: &Page<'_>, server: ServerId, seen: Option<(u32, u8)>) -> Resu
         }
         None => format!("keep&nonce={}", hex::encode(nonce)),
     };
-    let reply =
-        page.fetch(server, &under_register(page, &format!("opening?{query}"))?, None).await?;
+    let whose = kept.map(|_| format!("&member={}", page.member)).unwrap_or_default();
+    let reply = page
+        .network
+        .fetch(server.index(), &under_register(page, &format!("opening?{query}{whose}"))?, None)
+        .await?;
     if reply.status == StatusCode::NOT_FOUND {
         return Ok(Said::Earlier { stage: 0, news: Opening::ENDED });
     }
@@ -127,7 +165,12 @@ async fn ask(page: &Page<'_>, server: ServerId, seen: Option<(u32, u8)>) -> Resu
         page.has_manifest.update(|has| has || enclosed.manifest.is_some());
         page.has_key.set(true);
     }
-    let is_proved = opening.assured.is_some_and(|it| is_assured(page, &it, nonce, began));
+    if let Some((kept, said)) = kept.zip(opening.standing) {
+        kept.borrow_mut().get_or_insert((server, (began, Box::new(said))));
+    }
+    let is_fresh = began.elapsed() < REQUEST_TIMEOUT;
+    let is_proved =
+        opening.assured.is_some_and(|it| is_fresh && is_assured(page, &it, nonce, began));
     Ok(if is_proved { Said::Proof } else { Said::Opened })
 }
 
@@ -158,7 +201,7 @@ fn under_register(page: &Page<'_>, path: &str) -> Result<String> {
 /// Gets the manifest, unless the page was built with it or the opening enclosed it.
 pub async fn fetch_manifest(page: &Page<'_>) {
     if !page.has_manifest.get()
-        && let Ok(path) = under_register(page, &format!("files/{}", page.site.round.id()))
+        && let Ok(path) = under_register(page, &format!("files/{}?packed", page.site.round.id()))
     {
         fetch(page, &path).await;
         page.has_manifest.set(true);

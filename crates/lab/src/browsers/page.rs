@@ -23,7 +23,7 @@ use tokio::{
 use super::network::{Network, Reply};
 use crate::clock::Clock;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A screen of the page.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,6 +62,8 @@ pub struct Page<'a> {
     /// Whether it has the round's manifest, and its key.
     pub has_manifest: Cell<bool>,
     pub has_key: Cell<bool>,
+    /// Whether it knows that the round has opened, and has its manifest.
+    pub has_round: watch::Sender<bool>,
     /// Whether its member has pressed Cast.
     pub has_cast: Cell<bool>,
     pub shown: watch::Sender<Screen>,
@@ -124,6 +126,7 @@ impl<'a> Page<'a> {
             told_ahead: Cell::default(),
             has_manifest: Cell::new(site.is_built_in),
             has_key: Cell::new(site.is_built_in),
+            has_round: watch::Sender::new(false),
             has_cast: Cell::new(false),
             shown: watch::Sender::new(Screen::Loading),
         }

@@ -29,13 +29,21 @@ pub fn present_from(round: &Round) -> Option<Screen> {
     (manifest.times.auto_extend_ms > 0).then_some(screen)
 }
 
-/// Keeps the servers told until Cast. A request that is then under way goes on, and leaves its connection to the ballot.
-/// The lab's pages are always in view.
-pub async fn attend(page: &Page<'_>, credential: &Credential) -> ! {
+/// The first presence of a page on a large roll, if it is due. The review's look-up carries it.
+pub fn first_presence(page: &Page<'_>, credential: &Credential) -> Option<Bytes> {
+    let is_due = (1..=LEAD_MS as i64).contains(&page.until_close_ms());
+    (is_due && present_from(&page.site.round) == Some(Screen::Review))
+        .then(|| sign(page, credential, Attendance::Here))
+}
+
+/// Keeps the servers told until Cast, given when a look-up has told one. A request that is then under way goes on, and
+/// leaves its connection to the ballot. The lab's pages are always in view.
+pub async fn attend(page: &Page<'_>, credential: &Credential, told_at: Option<Instant>) -> ! {
     let round = &page.site.round;
     let spread_ms = rand::random_range(0..=round.manifest().times.closing_ms() / 4) as i64;
     let mut queue = page.plan(page.first.get(), 0).order;
-    let (mut said, mut repeat_at, mut retry) = (Attendance::Left, None, FIRST_RETRY);
+    let mut said = if told_at.is_some() { Attendance::Here } else { Attendance::Left };
+    let (mut repeat_at, mut retry) = (told_at.map(|at| at + RENEW), FIRST_RETRY);
     while !page.has_cast.get() {
         let (began, until_close_ms) = (Instant::now(), page.until_close_ms());
         let until_leaving_ms = until_close_ms + spread_ms;
@@ -77,12 +85,7 @@ async fn tell(
     servers: &[ServerId],
     patience: Duration,
 ) -> Vec<ServerId> {
-    let round = &page.site.round;
-    let now_ms =
-        round.manifest().times.open_ms.saturating_add_signed(page.site.clock.now_ms() as i64);
-    let halves = [(credential.version(), credential.signing_key())];
-    let body: &Bytes =
-        &Presence::sign(round.id(), credential.member(), &halves, now_ms, attendance);
+    let body = &sign(page, credential, attendance);
     let path = if attendance == Attendance::Here { "/v1/presence?keep" } else { "/v1/presence" };
     let send = async |&server: &ServerId| {
         let reply = timeout(patience, page.fetch(server, path, Some(body))).await;
@@ -90,4 +93,12 @@ async fn tell(
         (!is_taken).then_some(server)
     };
     join_all(servers.iter().map(send)).await.into_iter().flatten().collect()
+}
+
+fn sign(page: &Page<'_>, credential: &Credential, attendance: Attendance) -> Bytes {
+    let round = &page.site.round;
+    let now_ms =
+        round.manifest().times.open_ms.saturating_add_signed(page.site.clock.now_ms() as i64);
+    let halves = [(credential.version(), credential.signing_key())];
+    Presence::sign(round.id(), credential.member(), &halves, now_ms, attendance)
 }

@@ -4,6 +4,7 @@
 //! ends. It prints one [`Report`] for each visit. Each is a line of JSON.
 
 use std::{
+    cell::Cell,
     io::{self, BufWriter, Write},
     net::{Ipv4Addr, SocketAddr},
     rc::Rc,
@@ -28,9 +29,9 @@ use super::{
     ballot::{self, Verdict},
     look_up::{Occasion, look_up},
     network::{Internet, Network},
-    opening::{ask_for_opening, fetch_key, fetch_manifest, look_after_each_rest},
+    opening::{arrive, fetch_key, fetch_manifest, look_after_each_rest},
     page::{Page, Screen, Site},
-    presence::{attend, present_from},
+    presence::{attend, first_presence, present_from},
     route::Conditions,
 };
 use crate::{
@@ -99,6 +100,13 @@ pub struct Report {
     pub receipt: Option<String>,
     /// Why this process could not open a connection, if that has ever happened.
     pub shortage: Option<String>,
+}
+
+/// What a page needs for its presence.
+struct Attendee {
+    credential: Option<Credential>,
+    /// When the review's look-up took the first one along.
+    told_at: Cell<Option<Instant>>,
 }
 
 struct Worker {
@@ -184,14 +192,15 @@ impl Worker {
     async fn play(self: Rc<Self>, visit: Visit) {
         let Visit { number, at_ms, via, member, source, bytes, credential, is_abandoned } = visit;
         let credential = credential.and_then(|text| text.parse::<Credential>().ok());
+        let attendee = Attendee { credential, told_at: Cell::new(None) };
         let (site, clock, bytes) = (&self.site, self.site.clock, Bytes::from(bytes));
         let network = Network::new(self.internet.clone(), number, source);
         let page = Page::open(site, network, member, ServerId(via));
         if is_abandoned {
             let mut sent_ms = 0.0;
             tokio::select! {
-                _ = timeout_at(site.after_open(at_ms), self.prepare(&page, at_ms, &mut sent_ms)) => {}
-                _ = self.be_present(&page, credential) => {}
+                _ = timeout_at(site.after_open(at_ms), self.prepare(&page, &attendee, at_ms, &mut sent_ms)) => {}
+                _ = self.be_present(&page, &attendee) => {}
             }
             return;
         }
@@ -205,16 +214,20 @@ impl Worker {
         let gives_up = site.after_open(stop_ms(at_ms, self.job.last_cutoff_ms));
         let visit = async {
             let vote = async {
-                self.prepare(&page, at_ms, &mut answer.sent_ms).await;
+                self.prepare(&page, &attendee, at_ms, &mut answer.sent_ms).await;
                 page.has_cast.set(true);
                 ballot::send(&page, &bytes).await
+            };
+            let watch_for_extension = async {
+                _ = page.has_round.subscribe().wait_for(|&has_round| has_round).await;
+                page.watch_for_extension(async || look_up(&page, Occasion::Certainty).await).await
             };
             tokio::select! {
                 biased;
                 verdict = vote => Some(verdict),
-                _ = self.be_present(&page, credential) => None,
+                _ = self.be_present(&page, &attendee) => None,
                 () = sleep_until(gives_up) => None,
-                _ = page.watch_for_extension(async || look_up(&page, Occasion::Certainty).await) => None,
+                _ = watch_for_extension => None,
                 _ = look_after_each_rest(&page) => None,
             }
         };
@@ -243,12 +256,14 @@ impl Worker {
     ///
     /// A page that finds a receipt, or hears that voting has closed, would stop. This one goes on, since the workload
     /// says that the bytes are sent.
-    async fn prepare(&self, page: &Page<'_>, at_ms: i64, sent_ms: &mut f64) {
+    async fn prepare(&self, page: &Page<'_>, member: &Attendee, at_ms: i64, sent_ms: &mut f64) {
         let site = &self.site;
         let [review_at, cast_at] =
             [at_ms - REVIEW_MS.min(self.job.think_ms / 2), at_ms].map(|ms| site.after_open(ms));
-        page.first.set(ask_for_opening(page).await);
+        let (first, enclosed) = arrive(page).await;
+        page.first.set(first);
         fetch_manifest(page).await;
+        page.has_round.send_replace(true);
         // The member waits for no look-up, and each gives way to the next.
         let look_up_until = async |occasion, screen, until| {
             if Instant::now() < until {
@@ -259,16 +274,20 @@ impl Worker {
             }
             sleep_until(until).await;
         };
-        tokio::join!(fetch_key(page), look_up_until(Occasion::Arrival, Screen::Ballot, review_at));
-        look_up_until(Occasion::Review, Screen::Review, cast_at).await;
+        let arrival = look_up_until(Occasion::Arrival(enclosed), Screen::Ballot, review_at);
+        tokio::join!(fetch_key(page), arrival);
+        let here = member.credential.as_ref().and_then(|it| first_presence(page, it));
+        member.told_at.set(here.is_some().then(Instant::now));
+        look_up_until(Occasion::Review(here), Screen::Review, cast_at).await;
         *sent_ms = site.clock.now_ms();
     }
 
-    async fn be_present(&self, page: &Page<'_>, credential: Option<Credential>) -> ! {
-        if let Some((credential, from)) = credential.zip(present_from(&self.site.round))
+    async fn be_present(&self, page: &Page<'_>, member: &Attendee) -> ! {
+        if let Some((credential, from)) =
+            member.credential.as_ref().zip(present_from(&self.site.round))
             && page.shown.subscribe().wait_for(|&screen| screen >= from).await.is_ok()
         {
-            attend(page, &credential).await
+            attend(page, credential, member.told_at.get()).await
         }
         std::future::pending().await
     }

@@ -8,15 +8,17 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
+use hex::FromHex;
 use parmix_api::{HalfState, NoBallot, Voting};
 use parmix_crypto::MemberId;
-use parmix_protocol::{assurance::Nonce, outcome::Candidate};
+use parmix_protocol::{Place, assurance::Nonce, outcome::Candidate};
 use tokio::time::timeout;
 
 use super::{
     Api, BUSY, Origin, Shared, Unavailable,
     openapi::Binary,
     opening::{assure, receipt_in_hex},
+    presence,
 };
 use crate::Node;
 
@@ -28,6 +30,8 @@ const PATIENCE_MS: u64 = 2000;
     params(
         ("member" = u32, Path, description = "The member's place on the roll."),
         ("nonce" = Option<String>, Query, description = "16 random bytes in hexadecimal, for T + 1 servers to sign."),
+        ("here" = Option<String>, Query, description = "A presence in hexadecimal, which is taken as by `POST /v1/presence`."),
+        ("brief" = Option<String>, Query, description = "With any value or none, it leaves out the proof of the opening."),
     ),
     responses(
         (status = OK, content_type = "application/octet-stream", body = Binary),
@@ -42,40 +46,67 @@ pub(super) async fn member(
     RawQuery(query): RawQuery,
 ) -> Result<Response, Unavailable> {
     let node = api.ready()?;
-    let assured = match query.as_deref().and_then(nonce_in) {
+    let parameter = |name| query.as_deref()?.split('&').find_map(|it| it.strip_prefix(name));
+    if let Some(bytes) = parameter("here=").and_then(|text| hex::decode(text).ok())
+        && node.server().is_some()
+    {
+        presence::take(&api, origin, bytes.into());
+    }
+    let assured = match parameter("nonce=").and_then(|text| Nonce::from_hex(text).ok()) {
         Some(nonce) => {
             await_due_opening(node).await;
             assure(node, nonce).await
         }
         None => None,
     };
+    let mut answer = match find(node, MemberId(member))? {
+        Found::Ballot(place) => {
+            let receipt = api.certifier.receipt(place, origin).await.ok_or(BUSY)?;
+            return Ok(receipt.to_bytes().into_response());
+        }
+        Found::Nothing(answer) => NoBallot { assured, ..*answer },
+    };
+    if answer.voting == Voting::Open && parameter("brief").is_none() {
+        answer.opened = proof_of_opening(&api).await;
+        if answer.opened.is_none() {
+            answer.voting = Voting::NotOpen;
+        }
+    }
+    Ok((StatusCode::NOT_FOUND, Json(answer)).into_response())
+}
+
+/// What the board holds of a member.
+pub(super) enum Found {
+    Ballot(Place),
+    /// Their standing, without any proof.
+    Nothing(Box<NoBallot>),
+}
+
+pub(super) fn find(node: &Node, member: MemberId) -> Result<Found, Unavailable> {
     // Take the snapshot before looking for the ballot. An answer of "closed" then means that the ballot was still
     // missing after the seal.
     let progress = node.ledger.snapshot().progress;
-    if let Some(place) = node.ledger.place_of(MemberId(member)).map_err(|_| BUSY)? {
-        let receipt = api.certifier.receipt(place, origin).await.ok_or(BUSY)?;
-        return Ok(receipt.to_bytes().into_response());
+    if let Some(place) = node.ledger.place_of(member).map_err(|_| BUSY)? {
+        return Ok(Found::Ballot(place));
     }
-    let now_ms = node.clock.now_ms();
-    let opened = if progress.closed() { None } else { proof_of_opening(&api).await };
     let voting = if progress.closed() {
         Voting::Closed
-    } else if opened.is_none() {
+    } else if progress.opening().is_none() {
         Voting::NotOpen
     } else {
         Voting::Open
     };
-    let halves = progress.credentials().halves(MemberId(member)).map(HalfState::from).collect();
-    let own = progress.round().constituencies().of(MemberId(member));
+    let own = progress.round().constituencies().of(member);
     let on_ballot = |it: &&Candidate| it.constituency.is_none() || it.constituency == own;
-    let withdrawn = progress.withdrawn().iter().filter(on_ballot).copied().collect();
-    let extension = node.ledger.extension();
-    let answer = NoBallot { voting, halves, now_ms, extension, opened, withdrawn, assured };
-    Ok((StatusCode::NOT_FOUND, Json(answer)).into_response())
-}
-
-fn nonce_in(query: &str) -> Option<Nonce> {
-    hex::FromHex::from_hex(query.split('&').find_map(|it| it.strip_prefix("nonce="))?).ok()
+    Ok(Found::Nothing(Box::new(NoBallot {
+        voting,
+        halves: progress.credentials().halves(member).map(HalfState::from).collect(),
+        now_ms: node.clock.now_ms(),
+        extension: node.ledger.extension(),
+        opened: None,
+        withdrawn: progress.withdrawn().iter().filter(on_ballot).copied().collect(),
+        assured: None,
+    })))
 }
 
 /// The opening is final a block after its time. The first rush would take "not open" to every other server.

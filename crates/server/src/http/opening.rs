@@ -17,17 +17,17 @@ use axum::{
 };
 use bytes::Bytes;
 use parmix_api::{
-    Assured, Problem,
+    Assured, NoBallot, Problem,
     register::{Enclosed, Opening},
 };
-use parmix_crypto::RoundId;
+use parmix_crypto::{MemberId, RoundId};
 use parmix_protocol::{
     Entry, Place, Receipt,
     assurance::{Nonce, hash_for},
     federation::round_name,
     register::Fact,
 };
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -35,6 +35,7 @@ use tokio::{
 
 use super::{
     BUSY, Origin, Site, Unavailable,
+    members::{Found, find},
     openapi::JSON,
     problem,
     register::{RegisterApi, Shared},
@@ -132,6 +133,7 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
             withdrawn_in: Vec::new(),
             enclosed: None,
             assured: None,
+            standing: None,
         };
         api.openings.publish(&opening, Weak::new());
         return Some(());
@@ -149,6 +151,7 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
         withdrawn_in: Vec::new(),
         enclosed: enclosed(&node).await,
         assured: None,
+        standing: None,
     };
     loop {
         let withdrawn = node.ledger.snapshot().progress.withdrawn().clone();
@@ -199,16 +202,28 @@ pub(super) async fn assure(node: &Node, nonce: Nonce) -> Option<Assured> {
     Some(Assured { withdrawn, by, index, count, path })
 }
 
-/// Adds its last field to the JSON of an [`Opening`], so that the rest need not be written again for each page.
-fn with_assured(opening: &[u8], assured: &Assured) -> Option<Bytes> {
-    /// Room for T + 1 assurances and a path, with the usual number of servers.
-    const USUAL_BYTES: usize = 2 << 10;
-    let mut json = Vec::with_capacity(opening.len() + USUAL_BYTES);
-    json.extend(opening.strip_suffix(b"}")?);
-    json.extend(br#","assured":"#);
-    serde_json::to_writer(&mut json, assured).ok()?;
-    json.push(b'}');
-    Some(json.into())
+/// The last fields of an [`Opening`], which differ from page to page.
+#[derive(Serialize)]
+struct Personal {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    assured: Option<Assured>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    standing: Option<Box<NoBallot>>,
+}
+
+impl Personal {
+    async fn gather(node: &Node, nonce: Nonce, member: Option<u32>) -> Self {
+        let assured = assure(node, nonce).await;
+        let found = member.filter(|_| node.may_serve()).map(|it| find(node, MemberId(it)));
+        let standing = if let Some(Ok(Found::Nothing(it))) = found { Some(it) } else { None };
+        Self { assured, standing }
+    }
+
+    /// Adds any that it has to the JSON of the other fields, so that those need not be written again for each page.
+    fn added_to(&self, opening: &[u8]) -> Option<Bytes> {
+        let own = serde_json::to_vec(self).ok().filter(|json| json != b"{}")?;
+        Some([opening.strip_suffix(b"}")?, b",", own.strip_prefix(b"{")?].concat().into())
+    }
 }
 
 /// The receipt of the opening of a round that this node has removed. The register notes an opening in the same block.
@@ -248,6 +263,8 @@ pub(super) struct Known {
     /// With a nonce: the round whose manifest and key the reader has. Those of any other are enclosed.
     #[param(value_type = Option<String>)]
     has: Option<RoundId>,
+    /// With a nonce: the member whose standing is wanted too.
+    member: Option<u32>,
 }
 
 /// The latest opening. If the reader knows all that it says, the answer waits up to 20 seconds for news.
@@ -283,8 +300,10 @@ pub(super) async fn opening(
     }
     let nonce = known.nonce.and_then(|text| hex::FromHex::from_hex(text).ok());
     let node = news.borrow().as_ref().and_then(|news| news.node.upgrade());
-    let assured = match nonce.zip(node) {
-        Some((nonce, node)) => assure(&node, nonce).await.map(|it| (node.round().id(), it)),
+    let personal = match nonce.zip(node) {
+        Some((nonce, node)) => {
+            Some((node.round().id(), Personal::gather(&node, nonce, known.member).await))
+        }
         None => None,
     };
     let meeting = api.node.has_adjourned().then_some(MEETING_OVER);
@@ -302,7 +321,7 @@ pub(super) async fn opening(
     } else {
         &news.without_receipt
     };
-    let assured = assured.filter(|&(round, _)| round == news.round);
-    let answer = assured.and_then(|(_, assured)| with_assured(opening, &assured));
+    let personal = personal.filter(|&(round, _)| round == news.round);
+    let answer = personal.and_then(|(_, personal)| personal.added_to(opening));
     Ok((meeting, JSON, NO_STORE, answer.unwrap_or_else(|| opening.clone())).into_response())
 }

@@ -11,7 +11,7 @@ use parmix_crypto::MemberId;
 use parmix_port::net::Cost;
 use parmix_protocol::Presence;
 
-use super::{Origin, Shared, Unavailable, intake::WITNESS, openapi::Binary};
+use super::{Api, Origin, Shared, Unavailable, intake::WITNESS, openapi::Binary};
 
 /// A page repeats itself no more often, unless something fails.
 const PAY_EVERY_MS: u64 = 2000;
@@ -50,21 +50,26 @@ pub(super) async fn attend(
     Extension(origin): Extension<Origin>,
     body: Bytes,
 ) -> Result<StatusCode, Unavailable> {
-    let node = api.ready()?;
-    node.server().ok_or(WITNESS)?;
+    api.ready()?.server().ok_or(WITNESS)?;
     // A copy, so that a kept presence does not keep its connection's buffer alive.
-    let presence = Presence::parse(node.round(), Bytes::copy_from_slice(&body));
-    let Some(presence) = presence
+    let is_taken = take(&api, origin, Bytes::copy_from_slice(&body));
+    Ok(if is_taken { StatusCode::NO_CONTENT } else { StatusCode::BAD_REQUEST })
+}
+
+/// Notes a presence, and settles with the address that sent it. Returns false if it is malformed or forged.
+pub(super) fn take(api: &Api, origin: Origin, bytes: Bytes) -> bool {
+    let node = &api.node;
+    let Some(presence) = Presence::parse(node.round(), bytes)
         .ok()
         .filter(|presence| node.core.attend(presence, node.driver.clock.now()).is_ok())
     else {
         api.port.accounts.charge(origin, Cost::Refusal, Instant::now());
-        return Ok(StatusCode::BAD_REQUEST);
+        return false;
     };
     if api.payments.is_due(presence.member(), node.clock.steady_ms()) {
         api.port.accounts.credit_presence(origin, Instant::now());
     }
-    Ok(StatusCode::NO_CONTENT)
+    true
 }
 
 #[test]

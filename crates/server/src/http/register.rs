@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json,
-    extract::{Path, State},
+    extract::{Path, RawQuery, State},
     http::StatusCode,
     response::{IntoResponse, Response},
 };
@@ -21,7 +21,8 @@ use parmix_protocol::{
     Refusal, Round, Signed,
     register::{Listed, RegisterFile, Series, SignedAct},
 };
-use tokio::time::timeout;
+use parmix_system::gzip;
+use tokio::{task::spawn_blocking, time::timeout};
 
 use super::{
     BUSY, CATCHING_UP, Origin, PortLimits, Quota, Unavailable,
@@ -57,7 +58,7 @@ pub(super) struct RegisterApi {
     register: File,
     /// What [`proposed_on_roll`] gave in this second.
     proposed: Kept<u64, Vec<Digest>>,
-    files: Mutex<Vec<(Digest, Arc<File>)>>,
+    files: Mutex<Vec<(FileName, Arc<File>)>>,
     titles: Mutex<BTreeMap<Digest, Titled>>,
     /// Held while a file is read for either of those. A crowd would otherwise have it read once for each of them.
     reading: tokio::sync::Mutex<()>,
@@ -70,6 +71,9 @@ struct Titled {
     follows: Option<RoundId>,
     open_ms: Option<u64>,
 }
+
+/// A file's id, and whether it is packed.
+type FileName = (Digest, bool);
 
 pub(super) type Shared = State<Arc<RegisterApi>>;
 
@@ -109,8 +113,9 @@ impl RegisterApi {
         self.node.caught_up().then_some(&self.node).ok_or(CATCHING_UP)
     }
 
-    async fn file(&self, id: Digest) -> Option<Arc<File>> {
-        let cached = || Some(self.files.lock().iter().find(|(it, _)| *it == id)?.1.clone());
+    async fn file(&self, id: Digest, is_packed: bool) -> Option<Arc<File>> {
+        let name = (id, is_packed);
+        let cached = || Some(self.files.lock().iter().find(|(it, _)| *it == name)?.1.clone());
         if let Some(file) = cached() {
             return Some(file);
         }
@@ -119,10 +124,14 @@ impl RegisterApi {
             return Some(file);
         }
         let bytes = self.node.file(id).await?;
-        let (file, mut files) =
-            (Arc::new(File::new("application/json", Lifetime::Settled, bytes)), self.files.lock());
+        let make = move || match is_packed {
+            true => File::new("application/gzip", Lifetime::Settled, gzip(bytes)),
+            false => File::new("application/json", Lifetime::Settled, bytes),
+        };
+        let file = Arc::new(spawn_blocking(make).await.ok()?);
+        let mut files = self.files.lock();
         files.truncate(CACHED_FILES - 1);
-        files.insert(0, (id, file.clone()));
+        files.insert(0, (name, file.clone()));
         Some(file)
     }
 
@@ -236,16 +245,20 @@ fn proposed_on_roll(node: &RegisterNode) -> Vec<Digest> {
 
 /// The manifest of one of the register's rounds, or a `series.json`, byte for byte. Check it against its id. It takes a `Range`.
 #[utoipa::path(get, path = "/v1/files/{id}", tag = "register",
-    params(("id" = Digest, Path, description = "The id of the round or the series.")),
+    params(
+        ("id" = Digest, Path, description = "The id of the round or the series."),
+        ("packed" = Option<String>, Query, description = "As the whole query: a gzip file of it, which takes a `Range` too."),
+    ),
     responses((status = OK, body = Object), (status = NOT_FOUND, body = Problem)),
 )]
 pub(super) async fn file(
     State(api): Shared,
     Path(id): Path<Digest>,
+    RawQuery(query): RawQuery,
     reader: Reader,
     wanted: Wanted,
 ) -> Response {
-    match api.file(id).await {
+    match api.file(id, query.as_deref() == Some("packed")).await {
         Some(file) => file.send_part(&reader, wanted),
         None => problem(StatusCode::NOT_FOUND, "this node knows no round or series with that id"),
     }
