@@ -1,7 +1,7 @@
 // The ballot page. The member's credential follows the # of its address, or is typed.
 
 import { ensure } from "../crypto/bytes.ts";
-import { follow } from "../member/following.ts";
+import { type Inform, follow } from "../member/following.ts";
 import { builtIn, speakFor } from "../member/round.ts";
 import { offerOthers, reloadQuietly } from "../member/screen.ts";
 import { RegisterServers } from "../net/register.ts";
@@ -36,7 +36,7 @@ void obtainCredential({ line: register.line, manifest }).then(async (credential)
   /** The latest visit of each slot: in the round on the screen, and in the last in which the member could vote. */
   let visits: Map<number, Visit> | undefined;
   let last: typeof visits;
-  const present = (round: Round, firstServer: number) => {
+  const present = (round: Round, firstServer: number, inform: Inform) => {
     speakFor(round.manifest);
     offerOthers(() => earlierVotes(servers, round, credential.member));
     if (!last || [...visits!.values()].some((it) => !it.wasMissed)) last = visits;
@@ -57,6 +57,7 @@ void obtainCredential({ line: register.line, manifest }).then(async (credential)
         before,
       );
       bySlot.set(slot, visit);
+      inform(visit.servers);
       void visit.begin();
     };
     // Whoever leaves the round also takes the picker off the screen, so no move can follow that.

@@ -33,6 +33,9 @@ export interface Shown {
   leave(): Promise<void> | void;
 }
 
+/** Passes on what a liar could hide from one look-up. Each ballot of a holder needs that before it is shown. */
+export type Inform = (servers: Servers) => void;
+
 /** How a member is told that their code no longer works: on a screen of its own, or above another. */
 export interface Void {
   show: () => void;
@@ -42,7 +45,7 @@ export interface Void {
 /** Calls `present` with the latest round that has opened, and then with each later one. Between them, it has the member's code checked. */
 export function follow(
   register: RegisterServers,
-  present: (round: Round, first: number) => Shown,
+  present: (round: Round, first: number, inform: Inform) => Shown,
   checkCode: (round: Round) => Promise<Void | undefined>,
 ): void {
   const watch = new Watch(register, update);
@@ -78,14 +81,20 @@ export function follow(
       // A page that sits through a meeting's votes must not ask for the agenda after each.
       if (!round!.manifest.series || watch.isDecided) prospects = new Prospects(register, signal);
       tellAhead(round);
-      shown = present(round!, watch.first ?? register.order[0]!);
+      shown = present(round!, watch.first ?? register.order[0]!, inform);
     }
-    shown?.servers.hearWithdrawn(latest.withdrawn);
-    shown?.servers.hearRumours(latest.withdrawnIn, latest.decidedBy.size > 0);
+    if (shown) inform(shown.servers);
     if (shown?.servers.hear(latest.closeMs, watch.isDecided)) shown.learn();
     isRumoured = latest.decidedBy.size > 0 && isResting();
     pace();
     void lookAhead();
+  }
+
+  function inform(servers: Servers): void {
+    const { withdrawn, withdrawnIn, decidedBy } = watch.latest;
+    servers.hearWithdrawn(withdrawn);
+    servers.hearRumours(withdrawnIn, decidedBy.size > 0);
+    servers.hearTime(watch.aheadMs);
   }
 
   function tellAhead(round = shown?.servers.round): void {
