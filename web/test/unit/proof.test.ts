@@ -128,7 +128,7 @@ test("a proof that took over 30 s is asked for again, of the same server", async
     if (server > 0) return "silent";
     if (performance.now() > 30_000) nonces.push(toHex(nonce));
     const waitMs = performance.now() === 0 ? 30_500 : performance.now() < 30_000 ? 600_000 : 0;
-    return new Promise((late) => setTimeout(() => late(truth(server, nonce)), waitMs));
+    return new Promise((late) => setTimeout(() => late(truth(server, nonce) as object), waitMs));
   };
   const { first, watch } = await load(t, says, 32_000);
   assert.deepEqual([first, nonces.length > 0], [0, true]);
