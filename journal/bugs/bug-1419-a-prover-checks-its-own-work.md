@@ -39,6 +39,8 @@ So the mix takes 8 to 17% more CPU, and each step's latency grows by one check. 
 
 The first version failed the test of constant time, which I had not run. The verifier now ran beside secrets, and freed an enum whose padding valgrind takes for one. That padding could really hold bytes of the stack, so the enum went, and the test is as it was.
 
-**Left.** The consensus library signs the board's votes with its own Ed25519, once. A signing key that is damaged in memory signs wrongly twice alike. An output leaves before its proof, so a miscalculated one, beside the right one after a lost journal, can show where the damaged rows went. None of this was played on real processes, since it takes a faulty processor.
+**The board's votes.** We had written that the consensus library signs those, once. But it does so through a scheme of ours, which holds the rejoin guard. That now signs until two in a row agree, by the same function. It costs one more signature for each vote, and so two a view. `no_vote_that_a_fault_has_changed_leaves_the_node` strikes each making in turn. The handshakes between nodes still sign once, but never the same message twice, since each has fresh keys.
 
-**Still open on 2027-01-10.** A faulty processor can leak a node's signing key through the board's votes. **No test shows it.** It takes a faulty processor.
+**Left.** A signing key that is damaged in memory signs wrongly twice alike. An output leaves before its proof, so a miscalculated one, beside the right one after a lost journal, can show where the damaged rows went. Holding it back would put every proof on the critical path of the mix. None of this was played on real processes.
+
+**No test shows it.** It takes a faulty processor.

@@ -62,8 +62,8 @@ impl SigningKey {
     }
 }
 
-/// The first value that `make` gives twice running.
-pub(crate) fn until_repeated<T: PartialEq>(mut make: impl FnMut() -> T) -> T {
+/// The first value that `make` gives twice running, so that no passing fault of the processor is in it.
+pub fn until_repeated<T: PartialEq>(mut make: impl FnMut() -> T) -> T {
     let mut last = make();
     loop {
         let next = make();

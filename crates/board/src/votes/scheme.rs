@@ -16,6 +16,7 @@ use commonware_cryptography::{
 };
 use commonware_parallel::Strategy;
 use commonware_utils::{N3f1, iter::NonEmpty, ordered::Set};
+use parmix_crypto::sign::until_repeated;
 use rand_core::CryptoRng;
 
 use crate::guard::Guard;
@@ -27,6 +28,14 @@ pub(crate) struct Scheme {
     pub(super) guard: Option<Arc<Guard>>,
 }
 
+impl Scheme {
+    fn sign_once<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
+        #[cfg(test)]
+        let subject = tests::miscalculated(subject);
+        std::hint::black_box(&self.ed25519).sign(subject)
+    }
+}
+
 impl certificate::Scheme for Scheme {
     type Signature = Signature;
 
@@ -36,7 +45,8 @@ impl certificate::Scheme for Scheme {
             Subject::Nullify { .. } => guard.may_skip(view),
             Subject::Notarize { .. } | Subject::Finalize { .. } => guard.may_support_block(view),
         };
-        if allowed { self.ed25519.sign(subject) } else { None }
+        // A vote that a fault has changed would give away the key beside the right one, which a restart signs again.
+        if allowed { until_repeated(|| self.sign_once(subject)) } else { None }
     }
 
     fn me(&self) -> Option<Membership> {
@@ -134,5 +144,45 @@ impl Verifier for Scheme {
 
     fn certificate_codec_config_unbounded() -> usize {
         Generic::<Namespace>::certificate_codec_config_unbounded()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use commonware_codec::DecodeExt;
+    use commonware_consensus::types::{Round, View};
+    use commonware_cryptography::{Signer, certificate::Scheme as _, ed25519::PrivateKey};
+
+    use super::*;
+    use crate::votes::{EPOCH, Payload};
+
+    thread_local! {
+        /// How many signatures this thread makes before one that a fault strikes.
+        static UNTIL_FAULT: Cell<Option<u32>> = const { Cell::new(None) };
+    }
+
+    fn skipping<'a, D: Digest>(view: u64) -> Subject<'a, D> {
+        Subject::Nullify { round: Round::new(EPOCH, View::new(view)) }
+    }
+
+    pub(super) fn miscalculated<D: Digest>(subject: Subject<'_, D>) -> Subject<'_, D> {
+        let left = UNTIL_FAULT.replace(UNTIL_FAULT.get().and_then(|left| left.checked_sub(1)));
+        if left == Some(0) { skipping(subject.view().get() ^ 1) } else { subject }
+    }
+
+    #[test]
+    fn no_vote_that_a_fault_has_changed_leaves_the_node() {
+        let private = PrivateKey::decode(vec![7; 32]).unwrap();
+        let participants = Set::from_iter_dedup([private.public_key()]);
+        let ed25519 = Arc::new(Generic::signer(b"a board", participants, private).unwrap());
+        let scheme = Scheme { ed25519, guard: Some(Arc::new(Guard::new(0, 1, 0))) };
+        let right = scheme.sign(skipping::<Payload>(9)).unwrap();
+        for place in 0..2 {
+            UNTIL_FAULT.set(Some(place));
+            assert_eq!(scheme.sign(skipping::<Payload>(9)).unwrap(), right);
+            assert_eq!(UNTIL_FAULT.get(), None);
+        }
     }
 }
