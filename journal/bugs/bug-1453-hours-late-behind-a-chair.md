@@ -1,6 +1,6 @@
 # Bug 1453: a vote that opened seconds late closed hours late
 
-2027-01-10. In force. Fixed. What is left is bug 1503.
+2027-01-10. In force. Fixed. [Bug 1503](bug-1503-behind-an-aborted-vote.md) has since made this the rule behind every round, with steps that grow.
 
 **Found** by a tester of the core. An election of two minutes was due 9 s before a chair closed the vote before it. Its cutoff moved by four hours.
 
@@ -10,5 +10,3 @@
 Growing steps would need fewer extensions, but would overshoot by a part of the wait, which may be many windows.
 
 **Cost.** One extension for each step of the wait, and the round may lose up to a tenth of its window. **Tests.** The case of this number, and `a_round_behind_a_vote_that_its_chair_closes_early_…`.
-
-**Left.** If a round with no chair is aborted while it is in the way, the waiting round keeps the later close that its members were told.

@@ -10,6 +10,6 @@
 
 Each step is an extension in the record, and a tenth of a ten-minute window would make 10,080 of them in a week. So the steps double after every 64, which makes about 300. The close is then at most a 32nd of the wait too late.
 
-**Cost.** The members of a waiting vote see a close that keeps moving. The waiting round no longer holds an extension for the whole wait, so after an outage of every node its close has passed, and the servers must move it before they seal.
+**Cost.** The members of a waiting vote see a close that keeps moving. The waiting round no longer holds an extension for the whole wait, so after an outage of every node its close has passed, and the servers must move it before they seal. Our first version left that to a race: a leader could propose the seal before its first tick, and abort the vote unopened. So a server now seals no unopened round until it has caught up and judged its lateness.
 
 **Tests.** The tester's case, `a_week_of_waiting_takes_…`, and `a_round_that_waits_behind_a_long_vote_outlasts_an_outage_of_every_node`. The case `bug_753_a_round_that_must_wait_…` asked for the jump to the far cutoff, which is this bug. It now asks for it once that cutoff is near.

@@ -64,6 +64,12 @@ impl Closing {
         open.cutoff_ms().min(times.open_ms + wait_ms)
     }
 
+    /// Whether this server has yet to see if it must move the close of a round that has not opened. After an outage that
+    /// close has passed, and a seal would abort a vote that only waits for its turn.
+    pub(super) fn may_yet_move_close(&self, board: &Progress) -> bool {
+        self.me.is_some() && board.opening().is_none() && !self.has_judged_lateness
+    }
+
     /// Consents to a later close for the round of `board`, if it has opened late or `in_the_way` keeps it shut.
     ///
     /// The time follows from final blocks and the manifest, so all servers sign the same one.
@@ -75,6 +81,7 @@ impl Closing {
         clock: WallTime,
     ) {
         let manifest = board.round().manifest();
+        self.has_judged_lateness = true;
         // A chair can call a vote again, and could not close one that was extended.
         if manifest.series.is_some() || !clock.has_reached(manifest.times.open_ms) {
             return;

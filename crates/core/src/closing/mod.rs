@@ -107,6 +107,8 @@ pub(crate) struct Closing {
     before_start: LastWell,
     words: Words,
     lateness: Lateness,
+    /// Whether it has judged if the round opens late, since it started or last fell behind the board.
+    has_judged_lateness: bool,
     backlog: BacklogClaims,
     last: Option<Reading>,
     /// When the node last woke from a pause, by its uptime.
@@ -132,6 +134,7 @@ impl Closing {
             before_start: LastWell::default(),
             words: Words::new(&round),
             lateness: Lateness::Unseen,
+            has_judged_lateness: false,
             backlog: BacklogClaims::default(),
             last: None,
             woke: None,
@@ -288,6 +291,7 @@ impl Closing {
     /// Accounts for the time since the last reading (spec: The word, rule 1).
     pub(crate) fn note_reading(&mut self, reading: Reading) {
         let Now { clock, uptime, .. } = reading.now;
+        self.has_judged_lateness &= reading.caught_up;
         let Some(Reading { now: last, silence_ms: silence_before_ms, .. }) =
             self.last.replace(reading)
         else {
@@ -457,7 +461,7 @@ impl Closing {
             Some(SealWait::Extension)
         } else if self.needs_words(board, clock) {
             Some(SealWait::Words)
-        } else if self.holds_back(clock) {
+        } else if self.holds_back(clock) || self.may_yet_move_close(board) {
             Some(SealWait::Operators)
         } else {
             None

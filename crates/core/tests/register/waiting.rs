@@ -93,6 +93,8 @@ fn a_round_that_waits_behind_a_long_vote_outlasts_an_outage_of_every_node() {
         assert!(net.progress(&round).cutoff_ms() < net.now_ms + 23_000);
         net.now_ms += 200_000;
         (0..net.nodes.len()).filter(|_| restarts).for_each(|node| net.restart(node));
+        // A leader can get its turn before its first tick.
+        assert!(net.proposal(0, net.now_ms).entries().is_empty(), "{auto_extend_ms} {restarts}");
         net.run_for(20_000);
         assert_eq!(net.standing(&round), Standing::Approved, "{auto_extend_ms} {restarts}");
         assert!(net.progress(&round).cutoff_ms() > net.now_ms + 15_000);
