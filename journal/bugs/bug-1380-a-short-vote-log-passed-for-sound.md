@@ -17,4 +17,6 @@ This is bug 1404 too, in which only the last record is damaged.
 
 **What is left.** The note is not synced, so after a power cut it may be as old as the kernel's write-back, about 30 s. Damage to just those records is then noticed only if a peer remembers the vote. A disk that goes back as a whole takes the note with it.
 
-**Still open on 2027-01-10.** A disk that drops synced writes at a power cut can shorten a node's vote log unnoticed. **No test shows it.** None has been written yet.
+**Looked at again. No fix is possible on the node.** A disk that drops synced writes leaves it exactly as it was a little earlier, when it had not voted. Syncing the note would not help, since the same disk drops that too. Only peers can know more. They do send a node its latest vote at each start, and it stays silent if its log lacks that. To do without a peer that remembers, every node would have to rejoin as a restored one after each power cut, and five such nodes lose the board for good. That trades a fault that takes five lying disks for one that takes a single cut of power.
+
+**No test shows it.** It takes a disk that breaks its word.

@@ -20,6 +20,10 @@
 
 **The sweep** (`tests/cases/rig/sweep.py`) damages each kind of a server's files in five ways, in mid-vote and after it. It found no further loss, and five other faults, now mended: a damaged signing key was called "not listed", three errors named no file, and an approval with a changed bit was never written again.
 
-**What is left.** A server that loses the mark `approved` of an open round stays ready, and does no work there. Nothing notices a note that is removed from a round's `journal`. The node does not read the copy back: it fetches those blocks again. So with no peer it serves nothing after the damage, though the bytes are there. A `known` that is cut short still looks like a torn one, until the board replays.
+**A lost mark `approved`.** The server stayed ready, and did no work in that round. With three of four such servers, a vote had no result. The approval is also on disk as this server's signed act, which goes when the round is retired. So at each start a sound act and the round's secret now bring the mark back. The test is `bug_1383_a_server_that_loses_the_mark_of_its_approval_still_mixes`.
 
-**Still open on 2027-01-10.** A node keeps the blocks that follow a damaged one, but does not serve them until a peer supplies them again. **No test shows it.** None has been written yet.
+**What is left.** Nothing notices a note that is removed from a round's `journal`. A `known` that is cut short still looks like a torn one, until the board replays.
+
+The node does not read back the blocks that it has set aside, but fetches them again. So with no peer it serves nothing after the damage, though the bytes are there. This was not tried. The design: each block has a certificate, so once a peer has supplied the damaged one, the copy can be offered to the catching up as one more peer. With no peer at all, the chain has a hole that no reading can close.
+
+**No test shows it.** None has been written yet.

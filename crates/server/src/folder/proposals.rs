@@ -509,20 +509,25 @@ impl Folder {
         Ok(acts)
     }
 
-    /// Writes an approval's acts again if they have changed. The board would refuse them, and nobody would be told.
+    /// An approval's mark and its acts vouch for each other. The board would refuse acts that have changed, a server that
+    /// has lost the mark would do no work in the round, and nobody would be told of either.
     fn mend_approval(&self, node: &Membership, item: &ItemFolder) -> Result<(), FolderError> {
         let on = item.read_proposal()?.and_then(|proposal| proposal.terms.on);
-        let Some(on) = on.filter(|_| item.is_approved() && !item.is_retired()) else {
-            return Ok(());
-        };
+        let Some(on) = on.filter(|_| !item.is_retired()) else { return Ok(()) };
         let (register, name) = (self.register(on.register), item.digest().to_string());
         let held = read_if_there(&register.acts_dir().join(&name))?;
         let Some((held, document)) = held.zip(item.document_if_sound()?) else { return Ok(()) };
         let acts = self.approving_acts(node, &on, &document)?;
-        if borsh::from_slice(&held).is_ok_and(|held: Vec<SignedAct>| held == acts) {
-            return Ok(());
+        let are_sound = borsh::from_slice(&held).is_ok_and(|held: Vec<SignedAct>| held == acts);
+        match (item.try_has(APPROVED)?, are_sound) {
+            (true, false) => register.keep_acts(&name, &acts),
+            // A round that has lost its secret too needs its backup, which brings the mark.
+            (false, true) if self.round(RoundId(item.digest())).has_secret() => {
+                tracing::warn!("round {:.12} had lost the mark of its approval", item.digest());
+                item.mark(APPROVED)
+            }
+            _ => Ok(()),
         }
-        register.keep_acts(&name, &acts)
     }
 
     /// The file of this node's key in a proposal, if nothing has taken it yet.
