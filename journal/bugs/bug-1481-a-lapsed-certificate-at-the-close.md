@@ -18,7 +18,9 @@ Having every server call its own URL would cover more. But many machines cannot 
 
 A wrong name alone does not count, since a proxy that nobody has named may end the members' TLS, and call the node under another name. The call then gets through.
 
-**Cost.** Ten handshakes a second in the closing period, as behind a proxy. A call that takes over 750 ms there makes the server busy.
+At first we used the proxy's rule as it was: one call that fails or takes 750 ms. But a port with no proxy already judges whom it drops or keeps waiting, and under a flood that rule would have moved cutoffs which the port rightly lets stand. So any answer counts, and it takes two calls in a row of 1.5 s each.
+
+**Cost.** Four handshakes a second in the closing period.
 
 **Tests.** `bug_1481_a_certificate_for_another_name_…` and `bug_1481_a_firewall_…`.
 

@@ -23,6 +23,10 @@ const PAUSE: Duration = Duration::from_millis(100);
 const LONG_PAUSE: Duration = Duration::from_secs(60);
 /// The three round trips to a proxy on the same continent, and the wait that the port itself may impose.
 const PATIENCE: Duration = Duration::from_millis(750);
+/// A port with no proxy knows whom it keeps waiting, so its calls only ask whether anybody can get there at all.
+const DIRECT_PAUSE: Duration = Duration::from_millis(250);
+/// Two such calls fit in the shortest closing period.
+const DIRECT_PATIENCE: Duration = Duration::from_millis(1500);
 
 impl Node {
     /// Is busy from the close until the seal whenever it has no valid certificate.
@@ -50,22 +54,28 @@ impl Node {
         certificate: Option<Arc<Certificate>>,
     ) -> Result<(), Error> {
         let Some(url) = self.round().node(self.me).map(|me| &me.url) else { return Ok(()) };
-        let caller = Caller::new(url);
+        let (caller, is_direct) = (Caller::new(url), certificate.is_some());
         let host = Url::parse(url).ok().and_then(|url| Some(url.host_str()?.to_owned()));
+        let names_host = |it: &Arc<Certificate>| host.as_ref().is_none_or(|host| it.names(host));
         let (mut next_warning, mut has_got_through) = (Instant::now(), false);
         while !self.ledger.snapshot().progress.closed() {
-            sleep(PAUSE).await;
+            sleep(if is_direct { DIRECT_PAUSE } else { PAUSE }).await;
             let began_ms = self.clock.now_ms();
             let is_closing = self.is_closing(began_ms);
             let may_warn = Instant::now() >= next_warning;
             // The port answers "not now" until the node has caught up, whatever the proxy does.
-            let names_host =
-                |it: &Arc<Certificate>| host.as_ref().is_none_or(|host| it.names(host));
-            let must_pass = has_got_through || !certificate.as_ref().is_some_and(names_host);
-            if !self.may_answer() || !((is_closing && must_pass) || may_warn) {
+            if !self.may_answer() || !(is_closing || may_warn) {
                 continue;
             }
-            let outcome = async { caller.as_ref().map_err(String::clone)?.call().await }.await;
+            let must_pass = has_got_through || !certificate.as_ref().is_some_and(names_host);
+            if !must_pass && !may_warn {
+                continue;
+            }
+            let outcome = match &caller {
+                Ok(caller) if is_direct => caller.reach().await,
+                Ok(caller) => caller.call().await,
+                Err(error) => Err(error.clone()),
+            };
             if may_warn {
                 next_warning = Instant::now() + LONG_PAUSE;
             }
@@ -102,6 +112,12 @@ impl Caller {
         // A look-up goes the way that a ballot does, and so waits for no reader. This member has no receipt to read.
         let url = format!("{public_url}/v1/members/{}", u32::MAX);
         Ok(Self { http: http.build().map_err(describe)?, url })
+    }
+
+    /// Fails if two calls in a row get no answer of any kind. A full port may drop one, and judges that itself.
+    async fn reach(&self) -> Result<(), String> {
+        let call = || self.http.get(&self.url).timeout(DIRECT_PATIENCE).send();
+        if call().await.is_ok() { Ok(()) } else { call().await.map(drop).map_err(describe) }
     }
 
     /// Calls on a new connection. Only the node's own answer counts, and not a proxy's refusal or "not found".
