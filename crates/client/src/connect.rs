@@ -40,11 +40,11 @@ impl Client {
         let Listing { mut rounds, mut successor, is_idle } = register.listing().await?;
         let is_guess = id.is_some() && name.is_none();
         if is_guess && is_idle && successor.is_none() {
-            successor = register.proven_successor(urls).await;
+            successor = register.proven_successor(urls).await.map(|proven| proven.id());
         }
         // A code serves the successors' votes too.
         if is_guess && successor.is_some() {
-            rounds.extend(register.later_rounds(successor).await?);
+            rounds.extend(register.later_rounds(successor, urls).await?);
             return Err(Error::WhichRound(rounds));
         }
         let meant = match (name, &rounds[..]) {

@@ -143,7 +143,7 @@ impl RegisterClient {
     }
 
     /// The successor that any of its nodes, or of those at `urls`, can prove. Bodies that have left may never hear of one.
-    pub(crate) async fn proven_successor(&self, urls: &[String]) -> Option<RegisterId> {
+    pub(crate) async fn proven_successor(&self, urls: &[String]) -> Option<Arc<Register>> {
         let hosts = self.register.file().nodes().map(|node| node.url.clone());
         let mut hosts =
             Vec::from_iter(hosts.chain(urls.iter().map(|url| Address::of(url).host.into())));
@@ -152,7 +152,7 @@ impl RegisterClient {
         let prove = async |host: &String| {
             let mut lineage = Lineage::new(&self.register);
             fetch_lineage(&mut lineage, std::slice::from_ref(host), &self.options).await.ok()?;
-            lineage.successor_of(self.register.id()).map(|successor| successor.id())
+            lineage.successor_of(self.register.id()).cloned()
         };
         let mut answers = FuturesUnordered::from_iter(hosts.iter().map(prove));
         while let Some(answer) = answers.next().await {
@@ -167,12 +167,17 @@ impl RegisterClient {
     pub(crate) async fn later_rounds(
         &self,
         mut successor: Option<RegisterId>,
+        urls: &[String],
     ) -> Result<Vec<ListedRound>, Error> {
         let (mut register, mut later) = (self.clone(), Vec::new());
         while successor.is_some() {
-            // Some of a register's nodes stay in its successor.
-            let urls = Vec::from_iter(register.nodes.iter().map(|node| node.url.clone()));
-            register = Self::connect(successor, &urls, self.options.clone()).await?;
+            // If no node stays, only the lineage has the new addresses. A successor of version 4 is in none.
+            let (old, options) =
+                (register.nodes.iter().map(|it| it.url.clone()), self.options.clone());
+            register = match register.proven_successor(urls).await {
+                Some(proven) => Self::new(proven, vec![], options)?,
+                None => Self::connect(successor, &Vec::from_iter(old), options).await?,
+            };
             let listing = register.listing().await?;
             later.extend(listing.rounds);
             successor = listing.successor;
