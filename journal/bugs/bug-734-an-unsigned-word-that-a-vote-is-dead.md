@@ -12,5 +12,14 @@
 
 **Limits.** Nothing signed can show that a board has not started, so a node that never ran the round still goes by the servers' answers. An organiser can always propose the same question as another vote, and the operators then see both.
 
-**Still open: marks for paper and withdrawals cross no register (2027-01-10).** A tester of suspected losses aborted a vote and held it with new bodies. A member with a paper ballot got a receipt, and a withdrawn candidate stood again. `propose` warns of both.
-The cure is for the successor's list to carry them, which changes signed bytes. Without that, the desk could make its marks again in the new round. But nothing tells it that a vote from a new folder is the same one, and a mark in the wrong vote takes a member's vote away. That was weighed, and not built. `tests/known-issues/bug_734_*` shows it.
+## Marks for paper and withdrawals cross no register
+
+A tester of suspected losses aborted a vote, and held it with new bodies from a new folder. A member with a paper ballot got a receipt, and a withdrawn candidate stood again. `propose` only warned, and of the candidate only if the old board answered.
+
+**The candidate.** `parmix withdraw` now keeps a note in the folder with the roll, which every later vote goes through. A proposal that founds a successor is refused if it has that vote's title and that candidate, unless the old servers show that the vote was held. The remedies are those on one register: take the name out, or give another vote another title. Only the founding is checked, since nothing tells the note when the vote has been held again, and the title may return next year. The test is `bug_734_a_withdrawn_candidate_does_not_stand_again_with_other_bodies`.
+
+**Paper.** The desk could make its marks again in the new round. We weighed that twice, and did not build it. `propose` has the organiser confirm that no earlier paper is counted, so such a mark would take the member's vote away. The member votes twice only if that word is broken, and `finish` takes no more paper than the new round has marks. `tests/known-issues/bug_734_*` shows the receipt.
+
+**What is left** is that, a withdrawal that release 0.6.0 made, and a vote that is held again later than the change of bodies, or under another title. Those get a warning at most.
+
+**The design for the next protocol version.** Votes get [a lasting name](bug-864-a-backup-held-a-vote-again.md). A successor's list then has, for each vote that was aborted or given up, its signed marks and withdrawals. Old nodes vet those as they do changes. A round of that name inherits them as a correction does today, and its earlier papers stay valid.

@@ -3,7 +3,7 @@
 The bodies have changed, and the old board is gone. In the control the same bodies hold it again, from its own folder.
 """
 
-from rig import CONTROL, promises, until
+from rig import CONTROL, promise, until
 from rig.operator import AT_ONCE, ELECTION
 from rig.stories import Suspect
 
@@ -28,11 +28,11 @@ with Suspect() as cluster:
             cluster.stop(name)
         cluster.later(folder, "annual", "federation-2", more=PAPER, tail=ELECTION)
         cluster.edit(folder, "The again vote", "Annual vote")
+        cluster.edit(folder, '"Ann", ', "")
         said = cluster.pass_roll(folder, names, cluster.names[:4])
         print("It asks:", [line for line in said.text.splitlines() if "paper" in line or "withdr" in line])
     cluster.await_vote(folder, names)
-    stands = '"Ann"' in (cluster.dir / folder / "manifest.json").read_text()
     cast = cluster.vote(folder, links["7"], "--answer", "Bo", "--round", cluster.round_of(folder))
     print(cast)
     assert cast.code in (0, 3), cast
-    promises((cast.code != 0, "a member who holds a paper ballot has a receipt too"), (not stands, "a candidate who has withdrawn stands again"))
+    promise(cast.code != 0, "a member who holds a paper ballot has a receipt too")

@@ -58,7 +58,10 @@ with Bodies() as cluster:
     old = f"/registers/{cluster.rounds('n0')[aborted]['register'][:16]}/v1/status"
     until("the old board", lambda: all(b'"caught_up":true' in (cluster.get(name, old) or b"") for name in cluster.names))
     said = shown(anew("again", "The autumn vote", more=PAPER, tail=ELECTION))
-    promise(ASKS_ABOUT_PAPER in said.text and "withdr" in said.text, f"a new folder is told nothing: {said}")
+    promise(said.code == 1 and "has withdrawn" in said.err, f"a new folder brings the candidate back: {said}")
+    cluster.edit("again", '"Ann", ', "")
+    promise(ASKS_ABOUT_PAPER in (said := shown("again")).text, f"a new folder is told nothing of paper: {said}")
+    cluster.edit("again", '"Bo", ', '"Ann", "Bo", ')
     said = shown("again", "--replaces", aborted)
     promise(said.code == 1 and "a new one" in said.err, f"a vote crosses registers: {said}")
     promise(f"round {held[:12]} has the same title" in shown(anew("twice", "Annual vote")).text, "a vote gets a second result unnoticed")

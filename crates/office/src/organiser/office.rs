@@ -343,7 +343,7 @@ fn write_note(folder: &Path, proposed: &Proposed) -> Result<()> {
     write_json(&dir.join(proposed.terms.id.to_string()), proposed)
 }
 
-fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_slice(&files::read(path)?)
         .with_context(|| format!("{} is damaged", path.display()))
 }

@@ -27,7 +27,7 @@ use super::{
     line::{self, Line},
     office::{OfVote, Office, Proposed},
     other_votes::{self, Precedents},
-    pages, rerun,
+    pages, rerun, withdraw,
 };
 use crate::{
     Folder, Refusal,
@@ -197,6 +197,9 @@ pub fn prepare(folder: &Folder, request: &Request) -> Result<Prepared> {
     let earlier_registers = line.as_ref().map(Line::earlier_registers).unwrap_or_default();
     let Precedents { warnings, mut has_papers } =
         Precedents::of(folder, draft, own.as_ref(), &earlier_registers)?;
+    if line.as_ref().is_some_and(|line| !line.has_founded(&draft.register)) {
+        withdraw::refuse_comeback(&home, draft, &earlier_registers)?;
+    }
     if let Some(own) = &own {
         other_votes::refuse_second_result(own, draft, &earlier_registers, new_register)?;
     }

@@ -128,6 +128,11 @@ impl Line {
         Vec::from_iter(founded.filter(|one| !self.keeps(one)).cloned())
     }
 
+    /// Whether the roll has come to `register`.
+    pub fn has_founded(&self, register: &Register) -> bool {
+        self.lineage.is_founded(register.id())
+    }
+
     /// Whether a proposal on `register` is still where it belongs.
     pub fn keeps(&self, register: &Register) -> bool {
         self.founding.is_none() && self.register.id() == register.id()
