@@ -10,7 +10,7 @@
 
 **Options.** Not inheriting the mark is the cleaner rule. But what a round inherits is checked by every node against the register, so a board of 0.6.0 with such a mark would no longer replay. The mark is harmless once nothing counts it.
 
-**Cost.** `result.json` still counts every mark. So the pages, and `parmix result` without a record, may say that paper is awaited when none is. That errs on the safe side.
+**Cost.** `result.json` still counts every mark. So the pages, and `parmix result` without a record, may say that paper is awaited when none is. That was [bug 1544](bug-1544-result-awaits-paper-that-cannot-come.md).
 
 **Test.** `bug_1342_paper_totals_stay_within_the_electorate`.
 
