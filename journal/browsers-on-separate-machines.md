@@ -20,7 +20,7 @@ The machines are virtual, on AMD Zen 4 with IFMA, and their traffic goes through
         --busiest-first --round-trip-ms 120 --think-s 30
 
 So the whole vote is played at the peak of 5,000 a second. Of the members, 35, 18 and 12% start at the three busiest servers, which are paused for good at 300 s.
-0.6.0 has its own lab, with [the players ported to it](patches). A player's address counts at the door as many, so every browser stands there as a new member does.
+0.6.0 has its own lab, with [the players ported to it](patches/players-as-browsers-on-0.6.0.patch). A player's address counts at the door as many, so every browser stands there as a new member does.
 
 ## Two cores were not enough for the tunnels
 
