@@ -31,8 +31,8 @@ use tokio_rustls::rustls::{
 
 /// Browsers' addresses follow this one.
 pub const FIRST_BROWSER: Ipv4Addr = Ipv4Addr::new(127, 16, 0, 1);
-/// Linux would call a silent server for two minutes, and hold a file and a port meanwhile. No page waits longer than
-/// this for a request.
+/// Linux calls a silent server for two minutes, and Chromium lets it. Callers who share the machine's own address would
+/// run out of ports, so they stop after this long.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The path under which every node serves a round's requests.
@@ -54,7 +54,8 @@ pub async fn connect(source: Option<Ipv4Addr>, server: SocketAddr) -> io::Result
         // One address would run out of ports if each stayed in TIME_WAIT for a minute.
         None => socket.set_zero_linger()?,
     }
-    timeout(CONNECT_TIMEOUT, socket.connect(server)).await?
+    let connecting = socket.connect(server);
+    if source.is_some() { connecting.await } else { timeout(CONNECT_TIMEOUT, connecting).await? }
 }
 
 /// Whether this machine is to blame for a failed [`connect`]: it is out of files, ports or memory.

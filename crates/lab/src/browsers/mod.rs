@@ -7,6 +7,7 @@
 
 mod abandoned;
 mod ballot;
+mod line;
 mod link;
 mod look_up;
 mod network;
@@ -59,7 +60,7 @@ const CROWDED_VISITS_PER_S: usize = 10;
 /// How long the files of the processes must last if servers fall silent.
 const SILENCE_MS: i64 = 15_000;
 /// So many browsers can wait at ports that are overloaded.
-const MAX_OVERLOADING: usize = 20_000;
+const MAX_OVERLOADING: usize = 30_000;
 /// One address can hold no more connections to one server.
 const PORTS: usize = 1 << 16;
 /// How often the workers are told of cuts.

@@ -11,8 +11,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared, WeakShared},
+};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{
     Method, Request, Response, StatusCode,
@@ -25,7 +29,8 @@ use parking_lot::Mutex;
 use parmix_api::bundle::{FRAME_TYPE, Frame};
 use tokio::{
     sync::oneshot,
-    time::{Instant, timeout},
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
 };
 use tokio_rustls::{
     TlsConnector,
@@ -34,6 +39,7 @@ use tokio_rustls::{
 };
 
 use super::{
+    line::Line,
     link::Link,
     route::{Conditions, Route},
     tickets::Tickets,
@@ -46,9 +52,13 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 const HUNG_UP: [io::ErrorKind; 2] = [io::ErrorKind::ConnectionReset, io::ErrorKind::UnexpectedEof];
 /// Chromium makes no more connections to one server.
 pub const MAX_OPENING: usize = 6;
+/// If the only connection that it is making to a server has had no answer for this long, it makes another beside it.
+const BACKUP_AFTER: Duration = Duration::from_millis(250);
+/// A node answers this at once.
+const PROBE: &str = "/v1/key?keep";
 const MAX_ANSWER_BYTES: usize = 4 << 20;
 /// What Chromium sends with each of the page's requests.
-const HEADERS: [(&str, &str); 12] = [
+const HEADERS: [(&str, &str); 13] = [
     ("pragma", "no-cache"),
     ("cache-control", "no-cache"),
     ("sec-ch-ua-platform", "\"Android\""),
@@ -63,7 +73,8 @@ const HEADERS: [(&str, &str); 12] = [
     ("sec-fetch-site", "cross-site"),
     ("sec-fetch-mode", "cors"),
     ("sec-fetch-dest", "empty"),
-    ("accept-encoding", "gzip, deflate, br, zstd"),
+    ("range", "bytes=0-"),
+    ("accept-encoding", "identity"),
     ("accept-language", "en-GB,en;q=0.9"),
 ];
 
@@ -84,8 +95,17 @@ pub struct Reply {
     pub body: Bytes,
 }
 
-/// One browser's connections.
+/// One browser's connections, and its page's probes of silent servers.
 pub struct Network {
+    stack: Arc<Stack>,
+    /// They end with the page, and not with the request that began them.
+    probes: Mutex<JoinSet<bool>>,
+}
+
+/// It ends with whether the server has answered.
+type Probe = Shared<BoxFuture<'static, bool>>;
+
+struct Stack {
     internet: Arc<Internet>,
     /// The number of its visit.
     browser: u64,
@@ -107,8 +127,9 @@ struct Pool {
     waiting: VecDeque<oneshot::Sender<Result<Connection>>>,
     /// Holds this server's session tickets, so that a later connection of the same visit can resume.
     tls: Option<Arc<ClientConfig>>,
-    /// The least time that the head of an answer has taken. The page measures it.
-    quickest: Option<Duration>,
+    line: Line,
+    /// The latest, which may be over. The page's requests wait for it.
+    probe: Option<WeakShared<BoxFuture<'static, bool>>>,
 }
 
 enum Connection {
@@ -129,34 +150,73 @@ impl Pool {
 impl Network {
     pub fn new(internet: Arc<Internet>, browser: u64, source: Option<Ipv4Addr>) -> Self {
         let servers = internet.servers.iter().map(|_| Arc::default()).collect();
-        Self {
-            internet,
-            browser,
-            source,
-            servers,
-            opened: Arc::default(),
-            is_acknowledged: false.into(),
-        }
+        let (opened, is_acknowledged) = Default::default();
+        let stack = Stack { internet, browser, source, servers, opened, is_acknowledged };
+        Self { stack: Arc::new(stack), probes: Mutex::default() }
     }
 
     /// How many connections this browser has begun.
     pub fn connections(&self) -> u32 {
-        self.opened.load(Relaxed)
+        self.stack.opened.load(Relaxed)
     }
 
     /// The round trip to `server` is no longer than this.
     pub fn quickest(&self, server: usize) -> Option<Duration> {
-        self.servers.get(server)?.lock().quickest
+        self.stack.servers.get(server)?.lock().line.quickest
     }
 
     pub fn is_acknowledged(&self) -> bool {
-        self.is_acknowledged.load(Relaxed)
+        self.stack.is_acknowledged.load(Relaxed)
     }
 
     /// A GET, or with a `body` a POST. Dropping the future closes an HTTP/1.1 connection that it is using.
     pub async fn fetch(&self, server: usize, path: &str, body: Option<&Bytes>) -> Result<Reply> {
+        if let Some(probe) = self.probe_if_silent(server) {
+            ensure!(probe.await, "the server is silent");
+        }
+        self.stack.fetch(server, path, body).await
+    }
+
+    fn probe_if_silent(&self, server: usize) -> Option<Probe> {
+        let mut pool = self.stack.servers.get(server)?.lock();
+        let limit = pool.line.probe_time(server + self.stack.browser as usize, Instant::now())?;
+        let running = pool.probe.as_ref().and_then(WeakShared::upgrade);
+        if let Some(probe) = running.filter(|probe| probe.peek().is_none()) {
+            return Some(probe);
+        }
+        let stack = self.stack.clone();
+        let probe = async move {
+            timeout(limit, stack.fetch(server, PROBE, None)).await.is_ok_and(|it| it.is_ok())
+        };
+        let probe = probe.boxed().shared();
+        pool.probe = probe.downgrade();
+        self.probes.lock().spawn(probe.clone());
+        Some(probe)
+    }
+}
+
+impl Stack {
+    async fn fetch(
+        self: &Arc<Self>,
+        server: usize,
+        path: &str,
+        body: Option<&Bytes>,
+    ) -> Result<Reply> {
+        let began = Instant::now();
+        self.with_pool(server, |pool| pool.line.note_request(began));
+        let reply = self.exchange(server, path, body, began).await;
+        reply.inspect_err(|_| _ = self.with_pool(server, |pool| pool.line.note_failure(began)))
+    }
+
+    async fn exchange(
+        self: &Arc<Self>,
+        server: usize,
+        path: &str,
+        body: Option<&Bytes>,
+        began: Instant,
+    ) -> Result<Reply> {
         let under = if path.starts_with("/v1/") { self.internet.round_path.as_str() } else { "" };
-        let (path, began) = (&format!("{under}{path}"), Instant::now());
+        let path = &format!("{under}{path}");
         loop {
             let (mut connection, was_idle) = self.take_connection(server).await?;
             if let Connection::Http2(shared) = &connection {
@@ -172,10 +232,8 @@ impl Network {
                 }
                 Err(error) => return Err(error),
             };
-            let ((head, body), took) = (response.into_parts(), began.elapsed());
-            self.with_pool(server, |pool| {
-                pool.quickest = pool.quickest.into_iter().chain([took]).min()
-            });
+            let (head, body) = response.into_parts();
+            self.with_pool(server, |pool| pool.line.note_answer(began));
             let is_framed = head.status == StatusCode::ACCEPTED;
             self.is_acknowledged.fetch_or(is_framed, Relaxed);
             let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await;
@@ -185,7 +243,12 @@ impl Network {
                 self.with_pool(server, |pool| pool.offer(Ok(connection)));
             }
             if !is_framed {
-                return Ok(Reply { status: head.status, body });
+                // From 0, a range is the whole file.
+                let is_whole = head.status == StatusCode::PARTIAL_CONTENT;
+                return Ok(Reply {
+                    status: if is_whole { StatusCode::OK } else { head.status },
+                    body,
+                });
             }
             let (frame, _) = Frame::read(&body).ok_or_else(|| anyhow!("its frame is cut short"))?;
             return Ok(Reply {
@@ -196,7 +259,7 @@ impl Network {
     }
 
     /// A connection, and whether it had been idle.
-    async fn take_connection(&self, server: usize) -> Result<(Connection, bool)> {
+    async fn take_connection(self: &Arc<Self>, server: usize) -> Result<(Connection, bool)> {
         if let Some(connection) = self.with_pool(server, |pool| pool.idle.pop()).flatten() {
             return Ok((connection, true));
         }
@@ -213,6 +276,10 @@ impl Network {
         Some(action(&mut pool))
     }
 
+    fn is_awaited(&self, server: usize) -> bool {
+        self.with_pool(server, |pool| pool.waiting.iter().any(|it| !it.is_closed())) == Some(true)
+    }
+
     fn route(&self, server: usize) -> Result<Route> {
         let &address =
             self.internet.servers.get(server).ok_or_else(|| anyhow!("no such server"))?;
@@ -220,7 +287,7 @@ impl Network {
         Ok(Route { address, server, browser: self.browser, conditions })
     }
 
-    fn open(&self, server: usize) -> Result<()> {
+    fn open(self: &Arc<Self>, server: usize) -> Result<()> {
         let shared = self.servers.get(server).ok_or_else(|| anyhow!("no such server"))?;
         let mut pool = shared.lock();
         if pool.opening >= MAX_OPENING {
@@ -235,27 +302,46 @@ impl Network {
         });
         let (tls, internet, source) = (tls.clone(), self.internet.clone(), self.source);
         let route = self.route(server)?;
-        let opened = self.opened.clone();
-        let connecting = async move {
-            let stream = match internet.shake_hands(source, &route, &tls).await {
-                // Chromium suspects an old server, and tries once more at once. So a port that sheds a
-                // request has to reset two connections.
-                Err(error) if HUNG_UP.contains(&error.kind()) => {
-                    opened.fetch_add(1, Relaxed);
-                    internet.shake_hands(source, &route, &tls).await?
-                }
-                stream => stream?,
-            };
-            if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
-                let (sender, driver) =
-                    http2::handshake(TokioExecutor::new(), TokioIo::new(stream)).await?;
-                tokio::spawn(driver);
-                Ok(Connection::Http2(sender))
-            } else {
-                let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
-                tokio::spawn(driver);
-                Ok(Connection::Http1(sender))
+        let (opened, stack) = (self.opened.clone(), Arc::downgrade(self));
+        let is_only = pool.opening == 1;
+        // A link is made when its third packet arrives, which is half a round trip after the answer to its first.
+        let backup_after = BACKUP_AFTER + route.round_trip() / 2;
+        let back_up = async move {
+            sleep(backup_after).await;
+            if let Some(stack) = stack.upgrade().filter(|it| is_only && it.is_awaited(server)) {
+                _ = stack.open(server);
             }
+            std::future::pending().await
+        };
+        let connecting = async move {
+            let link = tokio::select! {
+                biased;
+                link = internet.connect(source, &route) => link?,
+                never = back_up => never,
+            };
+            // Boxed, so that the many calls that are never answered hold no memory for the rest.
+            Box::pin(async {
+                let stream = match shake_hands(link, &route, &tls).await {
+                    // Chromium suspects an old server, and tries once more at once. So a port that sheds a
+                    // request has to reset two connections.
+                    Err(error) if HUNG_UP.contains(&error.kind()) => {
+                        opened.fetch_add(1, Relaxed);
+                        shake_hands(internet.connect(source, &route).await?, &route, &tls).await?
+                    }
+                    stream => stream?,
+                };
+                if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
+                    let (sender, driver) =
+                        http2::handshake(TokioExecutor::new(), TokioIo::new(stream)).await?;
+                    tokio::spawn(driver);
+                    Ok(Connection::Http2(sender))
+                } else {
+                    let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
+                    tokio::spawn(driver);
+                    Ok(Connection::Http1(sender))
+                }
+            })
+            .await
         };
         let pool = Arc::downgrade(shared);
         tokio::spawn(async move {
@@ -271,20 +357,22 @@ impl Network {
 }
 
 impl Internet {
-    async fn shake_hands(
-        &self,
-        source: Option<Ipv4Addr>,
-        route: &Route,
-        tls: &Arc<ClientConfig>,
-    ) -> io::Result<TlsStream<Link>> {
-        let link = Link::connect(source, route.clone()).await.inspect_err(|error| {
+    async fn connect(&self, source: Option<Ipv4Addr>, route: &Route) -> io::Result<Link> {
+        Link::connect(source, route.clone()).await.inspect_err(|error| {
             if dial::is_own_fault(error) {
                 self.shortage.lock().get_or_insert_with(|| error.to_string());
             }
-        })?;
-        let handshake = TlsConnector::from(tls.clone()).connect(route.address.ip().into(), link);
-        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+        })
     }
+}
+
+async fn shake_hands(
+    link: Link,
+    route: &Route,
+    tls: &Arc<ClientConfig>,
+) -> io::Result<TlsStream<Link>> {
+    let handshake = TlsConnector::from(tls.clone()).connect(route.address.ip().into(), link);
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
 impl Connection {
