@@ -15,7 +15,7 @@ export interface Plan {
   closingMs: number;
   /** How long the first server has before more are asked. */
   hedgeMs: number;
-  /** Has it call one new server at a time, a hedge apart. In an overload a page must win one handshake, and no more. */
+  /** Has it call one new server at a time, a hedge apart, and pause for longer. In an overload a page must win one handshake, and no more. */
   isSparing?: boolean;
 }
 
@@ -140,7 +140,8 @@ export class Schedule {
     if (this.#made < threshold)
       return isSparing ? this.#lastMs + clamp(hedgeMs, 1, this.#longestMs) : hedgeMs + this.graceMs;
     if (this.#lastMs >= this.closeMs) return Infinity;
-    const pauseMs = clamp(this.#lastMs, this.timing.shortestPauseMs, this.#longestMs);
+    const longestMs = isSparing ? this.timing.longestSparingPauseMs : this.#longestMs;
+    const pauseMs = clamp(this.#lastMs, this.timing.shortestPauseMs, longestMs);
     const drawnMs = Math.floor((pauseMs * (RANDOM_RANGE + this.#random)) / (2 * RANDOM_RANGE));
     // A pause that is rounded down to nothing would make `poll` endless.
     return this.#lastMs + Math.max(drawnMs, 1);

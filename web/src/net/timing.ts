@@ -18,6 +18,8 @@ export const TIMING = {
   /** The bounds on the pause before each further request, apart from its random factor. */
   shortestPauseMs: 1_000,
   longestPauseMs: 4_000,
+  /** The same for a question that one answer can end. With longer ones, ports idle at the end of a backlog. */
+  longestSparingPauseMs: 10_000,
 
   /** One request is cancelled after this long, which is as long as a browser waits for a handshake. */
   timeoutMs: 30_000,

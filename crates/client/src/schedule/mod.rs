@@ -18,6 +18,8 @@ pub const BALLOT_HEDGE_MS: i64 = 300;
 pub const LOOK_UP_HEDGE_MS: i64 = 1000;
 const FIRST_PAUSE_MS: i64 = 1000;
 const LONGEST_PAUSE_MS: i64 = 4000;
+/// The same for a [sparing](Schedule::sparing) schedule. With longer ones, ports idle at the end of a backlog.
+pub const LONGEST_SPARING_PAUSE_MS: i64 = 10_000;
 /// Each random number is below this.
 pub const RANDOM_RANGE: u16 = 1000;
 
@@ -120,8 +122,8 @@ impl<R: Ord + Clone> Schedule<R> {
         }
     }
 
-    /// Has it call one new server at a time, a hedge apart. This is for a page's first request, which in an overload
-    /// must win one handshake and no more.
+    /// Has it call one new server at a time, a hedge apart, and pause for longer after the first T + 1. This is for a
+    /// question that one answer can end, which in an overload must win one handshake and no more. It is not for a ballot.
     #[must_use]
     pub fn sparing(self) -> Self {
         Self { is_sparing: true, ..self }
@@ -220,7 +222,9 @@ impl<R: Ord + Clone> Schedule<R> {
         } else if self.is_closing(self.last_ms) {
             i64::MAX
         } else {
-            let pause_ms = self.last_ms.max(FIRST_PAUSE_MS).min(self.longest_ms);
+            let longest_ms =
+                if self.is_sparing { LONGEST_SPARING_PAUSE_MS } else { self.longest_ms };
+            let pause_ms = self.last_ms.max(FIRST_PAUSE_MS).min(longest_ms);
             self.last_ms + (pause_ms * (range + self.random) / (2 * range)).max(1)
         };
         let Some(close_ms) = self.close_ms else { return unhurried_ms };

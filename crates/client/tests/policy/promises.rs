@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use parmix_client::schedule::{Plan, RANDOM_RANGE, Schedule};
+use parmix_client::schedule::{LONGEST_SPARING_PAUSE_MS, Plan, RANDOM_RANGE, Schedule};
 use parmix_crypto::ServerId;
 use proptest::prelude::*;
 use rand::{RngExt, SeedableRng};
@@ -143,12 +143,23 @@ proptest! {
 
     #[test]
     fn a_client_whose_clock_is_slow_asks_an_honest_server_in_any_period(run in runs()) {
-        let run = Run { lateness_ms: 0, ..run };
+        let run = Run { lateness_ms: 0, is_sparing: false, ..run };
         let requests = run.requests();
         for &(from_ms, _) in requests.iter().filter(|it| it.0 + run.closing_ms <= run.end_ms()) {
             let span = requests.iter().filter(|it| from_ms < it.0 && it.0 <= from_ms + run.closing_ms);
             prop_assert!(BTreeSet::from_iter(span.map(|it| it.1)).len() >= run.threshold);
         }
+    }
+
+    /// Each request to a server that is overloaded costs a connection.
+    #[test]
+    fn a_sparing_client_goes_on_asking_but_only_17_times_in_a_minute(run in runs()) {
+        let (servers, threshold, close_ms) = (9, 4, 600_000);
+        let run = Run { servers, threshold, close_ms, silent: 100, hedge_ms: 1000, is_sparing: true, ..run };
+        let times_ms = Vec::from_iter(run.requests().iter().map(|it| it.0).filter(|&ms| ms < close_ms));
+        prop_assert!(times_ms.iter().filter(|&&ms| ms < 60_000).count() <= 17);
+        let longest_ms = LONGEST_SPARING_PAUSE_MS + run.lateness_ms;
+        prop_assert!(times_ms.windows(2).all(|pair| pair[1] - pair[0] <= longest_ms));
     }
 
     /// Beside the pace there are the first T + 1 requests, and one sweep for refusals.
@@ -162,5 +173,28 @@ proptest! {
         let before = requests.iter().filter(|it| it.0 < close_ms).count() as i64;
         prop_assert!(before <= extra + close_ms / slow_ms);
         prop_assert!(requests.len() as i64 - before <= extra + 2 + 3 * run.closing_ms / short_ms);
+    }
+}
+
+/// A page cannot tell an overloaded server from a silent one, and any server that it has not asked may give its word.
+#[test]
+#[should_panic(expected = "bug 911")]
+fn known_issue_911_a_member_who_waits_for_a_minute_across_the_close_makes_four_connections() {
+    for is_sparing in [true, false] {
+        let run = Run {
+            servers: 9,
+            threshold: 4,
+            closing_ms: 10_000,
+            hedge_ms: 1000,
+            grace_ms: 0,
+            is_sparing,
+            close_ms: 30_000,
+            lateness_ms: 0,
+            silent: 100,
+            slowest_answer_ms: 1,
+            seed: 0,
+        };
+        let called = BTreeSet::from_iter(run.requests().iter().map(|it| it.1)).len();
+        assert!(called <= 4, "bug 911: it calls {called} servers");
     }
 }

@@ -97,8 +97,8 @@ fn cases() -> Vec<Case> {
             ..case("a long period", &[Fails(7); 4], Some(9000), 29_000)
         },
         case("every server holds it, across the close", &[Holds(50); 9], Some(6000), 12_000),
-        sparing(case("a first look-up in silence", &silent, None, 9000)),
-        sparing(case("a first look-up that is turned away", &down, None, 9000)),
+        sparing(case("a first look-up in silence", &silent, None, 90_000)),
+        sparing(case("a first look-up that is turned away", &down, None, 90_000)),
         sparing(case("a first look-up across the close", &down, Some(1500), 6000)),
         sparing(case("a first look-up that is refused", &three_silent, None, 9000)),
     ]
