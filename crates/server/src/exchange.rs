@@ -15,6 +15,7 @@ mod handovers;
 mod lines;
 mod link;
 mod old_blocks;
+mod served;
 mod steward;
 mod turns;
 
@@ -37,7 +38,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hex::FromHex;
 use parmix_crypto::{Digest, RoundId, sign::Signature};
-use parmix_port::net::Quota;
+use parmix_port::net::{Quota, ServedLately};
 use parmix_protocol::{
     chain::NodeId,
     federation::{Kind, MAX_PROPOSAL_BYTES, OneTimeKey, SignedTerms, Terms, upload_digest},
@@ -92,6 +93,8 @@ pub(crate) struct Exchange {
     pub(crate) membership: Membership,
     pub(crate) clock: Arc<Clock>,
     clocks: clocks::PeerClocks,
+    /// The public port's.
+    pub(crate) served_lately: Arc<ServedLately>,
     /// Bounds how many rolls are received at once, since each takes disk space. There are T+1 permits, so
     /// peers that send slowly on purpose cannot hold them all.
     receiving: Semaphore,
@@ -156,6 +159,7 @@ impl Exchange {
             membership,
             clock,
             clocks: Default::default(),
+            served_lately: Arc::default(),
             receiving,
             turns,
             box_keys,
@@ -185,6 +189,7 @@ impl Exchange {
         tasks.spawn(self.clone().keep_tidy());
         tasks.spawn(self.clone().keep_passing_consents_on());
         tasks.spawn(self.clone().keep_lines());
+        tasks.spawn(self.clone().keep_asking_who_is_served(self.links(settings)?));
         for link in self.links(settings)? {
             tasks.spawn(self.clone().keep_asking(link));
         }
@@ -296,6 +301,7 @@ impl Exchange {
         let routes = routes.route("/earlier/{id}", get(earlier::send));
         let routes = routes.route("/earlier/{id}/{after}", get(old_blocks::send));
         let routes = routes.route("/evidence/{id}", get(evidence::send));
+        let routes = routes.route("/served/{known}", get(served::send));
         let routes = routes.route("/lines/{line}", get(lines::send));
         routes.route("/successions/{id}", get(handovers::send)).with_state(self.clone())
     }

@@ -10,10 +10,13 @@ use std::{
     hash::{BuildHasher, RandomState},
     net::{IpAddr, Ipv6Addr},
     num::NonZeroU32,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
+
+use super::served_lately::ServedLately;
 
 /// Amounts are in connections. A balance halves in this many seconds.
 const HALF_LIFE_S: f32 = 30.0;
@@ -55,7 +58,7 @@ pub(super) enum Standing {
     Proxy,
     /// An address that the operator has listed, and that is not paid up.
     Listed,
-    /// As a member who has had to try a few times.
+    /// As a member who has had to try a few times, or whom a server has just served.
     Good,
     /// In debt, but it has brought a ballot. Members may share it with a flood.
     Shared,
@@ -94,6 +97,7 @@ pub struct Accounts {
     /// Keyed at random, so that nobody can aim at another's set, and no address is kept.
     hasher: RandomState,
     books: Mutex<Books>,
+    pub(super) served_lately: Arc<ServedLately>,
 }
 
 struct Books {
@@ -177,7 +181,31 @@ impl Accounts {
             refilled: began,
             shared_losses: -ODDS_MEMORY,
         };
-        Self { began, scale: scale.get() as f32, hasher: RandomState::new(), books: books.into() }
+        let (scale, (hasher, served_lately)) = (scale.get() as f32, Default::default());
+        Self { began, scale, hasher, books: books.into(), served_lately }
+    }
+
+    /// Has them keep their notes of whom they have served where other servers' notes go too.
+    #[must_use]
+    pub fn sharing(self, served_lately: Arc<ServedLately>) -> Self {
+        Self { served_lately, ..self }
+    }
+
+    /// Notes that a page at `origin` has what it came for, and needs no other server.
+    pub fn note_served(&self, origin: Origin, now: Instant) {
+        self.served_lately.note(origin.address, now);
+    }
+
+    /// The line in which a new connection from `origin` waits.
+    pub(super) fn line(&self, origin: Origin, now: Instant) -> Standing {
+        let account = self.read(origin, now);
+        let standing = self.standing_of(origin, account);
+        let is_one_member = !origin.is_listed && !account.has_several_members();
+        if is_one_member && self.served_lately.contains(origin.address, now) {
+            standing.max(Standing::Good)
+        } else {
+            standing
+        }
     }
 
     pub(super) fn standing(&self, origin: Origin, now: Instant) -> Standing {

@@ -221,7 +221,7 @@ impl Door {
             let Some(Ok(address)) = address.map(SocketAddr::try_from) else { continue };
             let peer = address.ip().to_canonical();
             let origin = self.service.access.origin(peer);
-            let standing = self.service.accounts.standing(origin, now);
+            let standing = self.service.accounts.line(origin, now);
             // Debtors have a budget of their own, and must not use up the others'.
             let has_room = standing.is_debtor() || (self.service.has_room_for)(origin);
             if has_room {
@@ -264,7 +264,7 @@ impl Door {
     }
 
     fn enqueue(&mut self, caller: Caller, now: Instant) {
-        let standing = self.service.accounts.standing(caller.origin, now);
+        let standing = self.service.accounts.line(caller.origin, now);
         if caller.is_back {
             self.queue.rejoin(standing, caller, now);
         } else {
@@ -297,6 +297,7 @@ impl Door {
         let was_short = self.last_overloaded.is_some();
         if self.queue.is_overloaded(now) {
             self.last_overloaded = Some(now);
+            self.service.accounts.served_lately.note_overload(now);
         }
         self.last_overloaded.take_if(|last| now >= *last + SHORT_BACKLOG_KEPT);
         if self.last_overloaded.is_some() != was_short {
@@ -329,7 +330,8 @@ impl Door {
             }
             let (line, caller) = self.queue.pop(now)?;
             // An address is charged only when served, so it may have queued many while it still stood well.
-            let standing = self.service.accounts.standing(caller.origin, now);
+            // Another server may also have served it meanwhile.
+            let standing = self.service.accounts.line(caller.origin, now);
             if standing > line {
                 self.enqueue(caller, now);
                 continue;
@@ -572,6 +574,34 @@ mod tests {
                 yield_now().await;
             }
         }
+    }
+
+    #[tokio::test]
+    async fn in_an_overload_a_member_who_still_waits_goes_before_those_that_any_server_has_served()
+    {
+        let (mut door, start) = (door(Season::Open), Instant::now());
+        let now = start + Duration::from_secs(1);
+        let caller = |door: &Door, number| {
+            let peer = IpAddr::from([10, 0, 0, number]);
+            let socket = net::TcpStream::connect(door.address().unwrap()).unwrap();
+            Caller { socket, peer, origin: Origin::of(peer), is_back: false }
+        };
+        for number in 1..=4 {
+            door.enqueue(caller(&door, number), start);
+        }
+        door.adjust_backlog(now);
+        let (own, other) =
+            (door.service.accounts.clone(), Accounts::new(std::num::NonZeroU32::MIN));
+        other.served_lately.note_overload(now);
+        own.note_served(caller(&door, 4).origin, now);
+        other.note_served(caller(&door, 3).origin, now);
+        own.served_lately.hear(&other.served_lately.report(0, now), now);
+
+        let served = [(); 4].map(|()| {
+            let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+            door.next(permit, now).unwrap().0.peer
+        });
+        assert_eq!(served, [2, 1, 4, 3].map(|number| IpAddr::from([10, 0, 0, number])));
     }
 
     /// A caller whose address has cost much, and has brought no ballot yet.

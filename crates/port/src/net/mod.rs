@@ -6,6 +6,7 @@
 //!    cost lately, against the ballots that it has brought?
 //! 2. The connection waits in the [`queue`], behind those of better standing, until the threads have nothing older
 //!    to do. If that takes too long it is reset. In an overload, the kernel drops most before that.
+//!    An address that a server has [just served](served_lately) then waits behind the others.
 //!    Addresses in debt share a small budget, and beyond that get only [`spare`] time, until the closing period.
 //! 3. It takes a place in the [`table`], from the connection that has been idle longest if need be.
 //! 4. The [`connection`] reads each request whole, and moves to the table and threads of that request's [`Lane`].
@@ -22,6 +23,7 @@ mod handler;
 mod http1;
 mod queue;
 mod quota;
+mod served_lately;
 mod socket;
 mod spare;
 mod table;
@@ -35,5 +37,6 @@ pub use connection::{InCredit, Lane, RequestBody, Route, Season, Sequel, Service
 pub use door::{Door, connection_limit};
 pub use handler::{Handler, Shortcut};
 pub use quota::{Permit, Quota};
+pub use served_lately::ServedLately;
 pub use spare::Spare;
 pub use waits::{report_stalls, report_while_waiting};

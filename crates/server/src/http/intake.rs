@@ -182,6 +182,7 @@ async fn admit(api: Arc<Api>, origin: Origin, submission: Submission) -> Admissi
     api.port.settle(origin, admission);
     if admission == Admission::Accepted {
         api.node.driver.wake();
+        api.port.accounts.note_served(origin, Instant::now());
     }
     admission
 }

@@ -35,7 +35,6 @@ mod trouble_log;
 mod turnout;
 
 use std::{
-    num::NonZeroU32,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -124,7 +123,7 @@ struct PortLimits {
 }
 
 impl PortLimits {
-    fn new(address_scale: NonZeroU32, budget: Budget, threads: &PortThreads) -> Self {
+    fn new(accounts: Accounts, budget: Budget, threads: &PortThreads) -> Self {
         // With the readers' connections, that comes to a quarter of the memory.
         let by_memory = (budget.bytes() / 5 / CONNECTION_BYTES) as usize;
         let connections = connection_limit(by_memory.clamp(FEWEST_CONNECTIONS, CONNECTIONS), 3);
@@ -132,7 +131,7 @@ impl PortLimits {
         let submitting = connections * 7 / 8;
         Self {
             connections,
-            accounts: Arc::new(Accounts::new(address_scale)),
+            accounts: Arc::new(accounts),
             intake: threads.intake.handle().clone(),
             reading: threads.reading.handle().clone(),
             spare: threads.spare.handle().clone(),

@@ -302,7 +302,13 @@ pub(super) async fn opening(
     let node = news.borrow().as_ref().and_then(|news| news.node.upgrade());
     let personal = match nonce.zip(node) {
         Some((nonce, node)) => {
-            Some((node.round().id(), Personal::gather(&node, nonce, known.member).await))
+            let personal = Personal::gather(&node, nonce, known.member).await;
+            // Where a chair can close, the page goes on to T + 1 servers.
+            let manifest = node.round().manifest();
+            if personal.assured.is_some() && manifest.series.is_none() && manifest.chair.is_none() {
+                api.port.accounts.note_served(origin, Instant::now());
+            }
+            Some((node.round().id(), personal))
         }
         None => None,
     };

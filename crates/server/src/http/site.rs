@@ -182,8 +182,9 @@ impl Site {
         let (access, membership) = (settings.port.clone(), &exchange.membership);
         let own = membership.federation.nodes.get(membership.me.index());
         let has_proxy = certificate.is_none() && own.is_some_and(|it| it.url.starts_with("https:"));
+        let accounts = Accounts::new(access.address_scale).sharing(exchange.served_lately.clone());
         Self {
-            limits: Arc::new(PortLimits::new(access.address_scale, budget, threads)),
+            limits: Arc::new(PortLimits::new(accounts, budget, threads)),
             has_unnamed_proxy: has_proxy && access.proxies.is_empty(),
             folder,
             exchange,

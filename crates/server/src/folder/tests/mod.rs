@@ -10,6 +10,7 @@ mod news;
 mod organiser;
 mod registers;
 mod secrets;
+mod served;
 
 use std::sync::{Arc, atomic::Ordering};
 
