@@ -27,3 +27,4 @@ Three exceptions are deleted, since each was a guess that a tester got through:
 **Cost.** Each amendment after a record's first change makes it a row longer. That was not measured.
 
 **The test.** `an_id_that_passes_in_any_way_takes_no_mailbox_along_and_forgets_no_row` plays 2,000 random orders of the six kinds of change, by three people. After an addition no code may go to another's mailbox, and no row that the holder has had may be missing from the search for second votes.
+On real nodes, `no_newcomers_code_goes_to_the_address_of_their_ids_last_holder` adds such newcomers to the seeded game of imports, merges, take-overs, an outage and killed commands.

@@ -12,4 +12,4 @@
 
 **What is left.** If such a disk fills during a run, one mail on each connection goes twice, as after a crash.
 
-**Tests.** Two cases `bug_701_*` in `tests/cases`. The second has the kernel refuse `fallocate`.
+**Tests.** Two cases `bug_701_*` in `tests/cases`. The second has the kernel refuse `fallocate`. It first passed without the fix, and the older one could no longer fail either: a write to the store stopped each run before any mail. Both now let the desk make that write first.

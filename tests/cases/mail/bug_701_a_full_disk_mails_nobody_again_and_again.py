@@ -12,6 +12,8 @@ with Cluster() as cluster:
     cluster.open_round("vote", members=members(5))
     set_up_mail(cluster, "vote", connections=1)
     smtp, disk = Smtp(), Disk(cluster.dir / "vote")
+    # A desk's first command writes to the store, which would stop a mailing before any mail.
+    cluster.ok("issuer", "import", cwd="vote")
     CONTROL or disk.fill()
     for _ in range(4):
         print(cluster.run("mail", cwd="vote"))

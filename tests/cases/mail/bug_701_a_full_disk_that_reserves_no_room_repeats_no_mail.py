@@ -27,6 +27,8 @@ with Cluster() as cluster:
     cluster.open_round("vote", members=members(5))
     set_up_mail(cluster, "vote", connections=1)
     smtp, disk, before = Smtp(), Disk(cluster.dir / "vote"), [sys.executable, "-c", NO_FALLOCATE]
+    # A desk's first command writes to the store, which would stop a mailing before any mail.
+    cluster.ok("issuer", "import", cwd="vote")
     CONTROL or disk.fill()
     for _ in range(4):
         print(cluster.run("mail", cwd="vote", before=before))

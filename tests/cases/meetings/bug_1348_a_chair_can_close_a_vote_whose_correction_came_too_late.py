@@ -16,7 +16,7 @@ with Office() as cluster:
         cluster.edit("agm", TIMES, TIMES + 'proxies = "proxies.csv"\nproxy_count = 1\nmost_proxies = 1\n')
         assert cluster.propose("agm") != round
     for link in list(links.values())[:5]:
-        said = cluster.run("submit", link, "--url", cluster.urls["n1"], "--round", round, "--answer", "Yes", "--receipt", link[-12:] + ".bin")
+        said = cluster.run("submit", link, "--url", cluster.urls["n1"], "--round", round, "--answer", "Yes", "--receipt", f"receipt{link[-12:]}.bin")
         assert said.code == 0, said
     print(closed := cluster.run("chair", "close", cwd="agm/chair"))
     if closed.code != 0:

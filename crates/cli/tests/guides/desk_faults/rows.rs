@@ -19,35 +19,44 @@ const ADDRESSES: [&str; 5] =
     ["12 Mill Road", "1/2 Mill Road", "012 Mill Road", "12 Míll Road", "12 Millroad"];
 /// Each with its name. The first two are on the roll.
 const MEMBERS: [(&str, &str); 3] = [("1", "Member 1"), ("2", "Member 2"), ("501", "Eve Roy")];
+const NEWCOMERS: [&str; 3] = ["Zed Young", "Yan Berg", "Una Holt"];
 
 struct Rows {
     game: Game,
     /// By id: whether the member has a vote, where that is certain.
     has_vote: BTreeMap<&'static str, bool>,
+    /// Those who hold the ids now.
+    members: [(&'static str, &'static str); 3],
 }
 
 #[test]
 fn no_import_merge_or_resume_undoes_a_confirmed_change_with_one_issuer() {
-    seeds().for_each(|seed| Rows::play(seed, 1));
+    seeds().for_each(|seed| Rows::play(seed, 1, false));
 }
 
 #[test]
 fn no_import_merge_or_resume_undoes_a_confirmed_change_with_two_issuers() {
-    seeds().for_each(|seed| Rows::play(seed, 2));
+    seeds().for_each(|seed| Rows::play(seed, 2, false));
+}
+
+#[test]
+fn no_newcomers_code_goes_to_the_address_of_their_ids_last_holder() {
+    seeds().for_each(|seed| Rows::play(seed, 1, true));
 }
 
 impl Rows {
-    fn play(seed: u64, issuers: usize) {
+    fn play(seed: u64, issuers: usize, do_ids_pass: bool) {
         let has_vote = BTreeMap::from([("1", true), ("2", true), ("501", false)]);
-        let mut rows = Self { game: Game::new(seed, issuers), has_vote };
+        let mut rows = Self { game: Game::new(seed, issuers), has_vote, members: MEMBERS };
         for step in 1..=STEPS {
             let game = &mut rows.game;
             game.step = step;
             let issuer = game.random.random_range(0..issuers);
-            let member @ (id, _) = *MEMBERS.choose(&mut game.random).unwrap();
+            let member @ (id, _) = *rows.members.choose(&mut game.random).unwrap();
             let address = *ADDRESSES.choose(&mut game.random).unwrap();
             match game.random.random_range(0..20) {
                 _ if step == STEPS / 2 => rows.outage(member, address),
+                2..4 | 19 if do_ids_pass => rows.pass_on(address),
                 0..4 => rows.amend(issuer, id, address),
                 4..9 => rows.import(issuer, if id == "2" { "2" } else { "1" }, address),
                 9..12 => rows.add(member, address, ""),
@@ -108,6 +117,39 @@ impl Rows {
         let issuers = 0..self.game.issuers.len();
         let codes = Vec::from_iter(issuers.map(|issuer| self.game.run(issuer, &script)));
         self.note(id, false, &codes);
+    }
+
+    /// The holder of the id 2 leaves, and a newcomer gets it. Their name may be filed first, and their row may have no address.
+    fn pass_on(&mut self, address: &str) {
+        self.resume(0);
+        let (id, last) = self.members[1];
+        let others = Vec::from_iter(NEWCOMERS.into_iter().filter(|name| *name != last));
+        let name = *others.choose(&mut self.game.random).unwrap();
+        // A conflict would keep the addition back.
+        let settle =
+            format!("parmix issuer amend {id} --set 'name={last}' --set 'address=9 Left Lane'");
+        let revoke = format!("parmix issuer revoke {id} --request left-{}", self.game.step);
+        self.addresses(0, id).push("9 Left Lane".into());
+        assert_eq!(self.game.run_in(0, 0, &format!("{revoke} && {settle}")), 0);
+        if self.game.random.random_bool(0.5) {
+            let rename = format!("parmix issuer amend {id} --set 'name={name}'");
+            assert_eq!(self.game.run_in(0, 0, &rename), 0);
+        }
+        let address = if self.game.random.random_bool(0.5) { address } else { "" };
+        *self.addresses(0, id) = vec![address.into()];
+        let add = format!(
+            "printf 'id,name,region,address\\n{id},{name},North,{address}\\n' > late.csv && $KILL parmix issuer add \
+             --list late.csv --request {}",
+            self.game.step
+        );
+        // A repeat gives no code if the first try has made a conflict. The next look-up shows that they were added.
+        while self.game.run_in(0, 0, &add) == 137 {
+            self.game.run_in(0, 0, &format!("parmix mail --again {id}"));
+        }
+        self.game.run_in(0, 0, &format!("parmix mail --again {id}"));
+        self.members[1] = (id, name);
+        self.has_vote.insert(id, true);
+        *self.game.counts.entry("passed on").or_default() += 1;
     }
 
     fn note(&mut self, id: &'static str, has_vote: bool, codes: &[i32]) {
@@ -211,7 +253,7 @@ impl Rows {
             self.game.run_in(issuer, 0, &format!("parmix mail --again {id}"));
         }
         let mut export = "id,name,region,address\n".to_owned();
-        for (id, name) in MEMBERS {
+        for (id, name) in self.members {
             export += &format!("{id},{name},North,{}\n", self.addresses(issuer, id)[0]);
         }
         self.game.issuers[issuer].copies[0].write("export.csv", &export);
