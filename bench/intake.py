@@ -3,8 +3,7 @@
 
     bench/intake.py peak mean idle faults floods --runs 3
     bench/intake.py one-core:1500 one-core:2000        # the capacity is the best rate with p99 under 1 s
-    bench/intake.py one-core:80@6 one-core:100@6       # the same with 6% of that core
-    bench/intake.py overload:80x2@6 overload:80x10@6   # given that capacity
+    bench/intake.py overload:75x2@5 overload:75x10@5   # 5% of that core, given a capacity of 1,500
 
 Rows:
   peak[:RATE]        4,000 members a second for two minutes, up to the cutoff
@@ -87,7 +86,7 @@ class Row:
         self.window_s = sum(seconds for seconds, _ in self.stretches)
 
 
-def row(name, burst_s):
+def row(name, args):
     kind, _, detail = name.partition(":")
     if kind == "peak":
         return Row([(120, int(detail or 4000))])
@@ -111,7 +110,8 @@ def row(name, burst_s):
     if kind == "overload":
         capacity, times = map(int, detail.split("x"))
         # The backlog may drain at a fifth of the capacity, and still lose nothing.
-        allowance_s = 5 * burst_s * times + 120
+        burst_s = args.burst_s
+        allowance_s = args.allowance_s or 5 * burst_s * times + 120
         stretches = [(10, 0), (10, capacity * 4 // 5), (burst_s, capacity * times)]
         flags, burst = f"{APART} --auto-extend-s {allowance_s}", (20, 20 + burst_s)
         return Row(stretches, flags=flags, give_up_s=allowance_s + 600, burst=burst, capacity=capacity, **held)
@@ -249,7 +249,7 @@ def under_overload(it, vote, out):
 
 
 def play(name, seed, args, scratch):
-    it, vote, out = row(name, args.burst_s), scratch / "vote", scratch / "out"
+    it, vote, out = row(name, args), scratch / "vote", scratch / "out"
     write_workload(args.build, it, vote, seed)
     core, accepted = max(os.sched_getaffinity(0)), accepted_connections()
     flags = "--no-mirror --no-receipts" + (f" --threads {args.threads}" if args.threads else "")
@@ -288,6 +288,7 @@ def main():
     add("--build", type=Build, default="target/release", metavar="FOLDER", help="the programs to measure")
     add("--runs", type=int, default=1)
     add("--burst-s", type=int, default=60, help="how long an overload lasts")
+    add("--allowance-s", type=int, help="cut an overload's run short; who still waits then is counted as lost")
     add("--threads", type=int, help="for each node's cryptography")
     add("--scratch", type=Path, help="where to put the nodes' data and the record")
     add("--logs", type=Path, help="where to keep each run's summary, history and logs")
@@ -296,7 +297,7 @@ def main():
     groups = {"faults": [f"fault:{it}" for it in FAULTS], "floods": [f"flood:{it}" for it in FLOODS]}
     names = [name for given in args.rows for name in groups.get(given, [given])]
     for name in names:
-        row(name, args.burst_s)
+        row(name, args)
     if not args.no_header:
         print(COLUMNS, flush=True)
     for name in names * args.runs:

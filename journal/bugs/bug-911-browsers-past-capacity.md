@@ -1,15 +1,18 @@
 # Bug 911: browsers past capacity
 
-2027-01-10. In force. Open.
+2027-01-10. In force. Fixed in part.
 
 **Who found it.** The benchmarks of the ports, and a tester of overload.
 
-**How it shows.** Past capacity, browsers make up to 45 connections each, and wait for minutes.
+**How it showed.** Past capacity, browsers made up to 45 connections each, and waited for minutes. As a backlog drained, the ports counted as little as a quarter of their capacity.
 
-As a backlog drains, the ports count as little as a quarter of their capacity.
+**Cause.** A page that waits calls one server after another, and cannot stop those connections once one has answered. At the end of a backlog, nine handshakes in ten were for members who had finished.
 
-**Cause.** Waiting pages try further servers on new connections, and handshakes take the ports' core.
+**The fix.** Overloaded servers tell each other which addresses they have just served, and serve the others first. A page with no ballot yet pauses for up to 10 s. [Callers who have gone](../callers-who-have-gone.md) has the options, the figures and the costs.
 
-**Left to try.** Fewer repeats of a ballot that is held, or HTTP/2. [One connection a member](../one-connection-a-member.md) has what was tried.
+**Which tests show it.** `in_an_overload_a_member_who_still_waits_goes_before_those_that_any_server_has_served` in `door.rs`, and `a_sparing_client_goes_on_asking_but_only_17_times_in_a_minute`.
 
-**No test shows it.** Only the timed case of bug 27 shows the wait.
+**What is left.** A member who waits still makes some twenty connections a minute, and the last seconds of a backlog are still slow, since each caller who has gone must be accepted and reset. A backlog of minutes still takes minutes.
+Behind nginx the node sees no handshake, so the notes gain nothing there.
+
+Expected to fail: `known_issue_911`.
