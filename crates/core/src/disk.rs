@@ -88,6 +88,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Stores `bytes`, whose name the caller has computed.
     fn write(&self, blob: Blob, bytes: &[u8]) -> io::Result<()>;
 
+    /// As [`Disk::write`] of each. They may share a sync.
+    fn write_all(&self, blobs: &[(Blob, &[u8])]) -> io::Result<()> {
+        blobs.iter().try_for_each(|&(blob, bytes)| self.write(blob, bytes))
+    }
+
     /// Whether the blob has arrived whole since this was last asked, and was not stored for want of room.
     fn take_sighting(&self, _: Blob) -> bool {
         false
@@ -103,6 +108,11 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Records the digest of what is about to be released.
     fn note_release(&self, release: Release, digest: Digest) -> io::Result<()>;
+
+    /// As [`Disk::note_release`] of each. They may share a sync.
+    fn note_releases(&self, releases: &[(Release, Digest)]) -> io::Result<()> {
+        releases.iter().try_for_each(|&(release, digest)| self.note_release(release, digest))
+    }
 
     /// The content of a note, without touching the disk.
     fn note(&self, note: Note) -> Option<Bytes>;

@@ -198,6 +198,8 @@ pub mod small {
     /// So many tracks have duties at a time, for each server. Most of a small track's time is spent waiting for blocks, so
     /// with fewer the cores would idle on slow links.
     pub const TRACKS_PER_SERVER: usize = 64;
+    /// While so many tracks are under way, no server idles for the round trip of a small track's download.
+    pub const TRACKS_THAT_FILL_WAITS: usize = 400;
     /// A block waits for one statement for so many tracks that are under way, unless it has waited long.
     pub const TRACKS_PER_STATEMENT: usize = 4;
     /// It never waits for more statements than this.

@@ -23,7 +23,7 @@ use parmix_system::{
 };
 
 use crate::{
-    short_files::{Named, ShortFiles},
+    short_files::{MAX_SHORT_BYTES, Named, ShortFiles},
     timeline::DiskTime,
 };
 
@@ -185,9 +185,6 @@ impl Files {
     /// As [`Disk::write`] of each, with no copy in memory.
     pub(crate) fn store(&self, blobs: &[(Blob, impl AsRef<[u8]>)]) -> io::Result<()> {
         let new = Vec::from_iter(blobs.iter().filter(|(blob, _)| !self.holds(*blob)));
-        if new.is_empty() {
-            return Ok(());
-        }
         new.iter().for_each(|(blob, _)| self.make_way_in_page_cache(*blob));
         let named = new.iter().map(|(blob, bytes)| (blob.digest.to_string(), bytes.as_ref()));
         timed_write(&self.blob_files, &Vec::from_iter(named)).map_err(within(&self.blobs))?;
@@ -376,13 +373,25 @@ impl Disk for Files {
             .or_else(|| DiskTime::count(|time| &mut time.read, || self.checked(blob, read)))
     }
 
-    /// What a job has made is about to be sent to three peers, and read again by this server's next job.
     fn write(&self, blob: Blob, bytes: &[u8]) -> io::Result<()> {
+        self.write_all(&[(blob, bytes)])
+    }
+
+    /// What a job has made is about to be sent to three peers, and read again by this server's next job.
+    fn write_all(&self, blobs: &[(Blob, &[u8])]) -> io::Result<()> {
         let worth_caching = MIN_COPIED_BYTES..=self.cache_bytes.load(Relaxed) / COPIES_IN_CACHE;
-        if worth_caching.contains(&bytes.len()) && !self.holds(blob) {
-            self.cache(blob, Bytes::copy_from_slice(bytes));
+        for &(blob, bytes) in blobs {
+            if worth_caching.contains(&bytes.len()) && !self.holds(blob) {
+                self.cache(blob, Bytes::copy_from_slice(bytes));
+            }
         }
-        self.store(&[(blob, bytes)])
+        // Peers may wait for a long one, so it is held as soon as it is written.
+        let (short, long): (Vec<_>, Vec<_>) = blobs
+            .iter()
+            .copied()
+            .partition(|(_, bytes)| bytes.len() <= MAX_SHORT_BYTES && self.has_many_short_blobs());
+        long.into_iter().try_for_each(|named| self.store(&[named]))?;
+        self.store(&short)
     }
 
     fn hints(&self) -> Option<&dyn HintStore> {
@@ -409,9 +418,14 @@ impl Disk for Files {
     }
 
     fn note_release(&self, release: Release, digest: Digest) -> io::Result<()> {
-        timed_write(&self.release_files, &[(release_name(release), digest.to_string().as_bytes())])
-            .map_err(within(&self.releases))?;
-        self.synced_releases.lock().insert(release);
+        self.note_releases(&[(release, digest)])
+    }
+
+    fn note_releases(&self, releases: &[(Release, Digest)]) -> io::Result<()> {
+        let texts = Vec::from_iter(releases.iter().map(|(it, digest)| (*it, digest.to_string())));
+        let named = texts.iter().map(|(release, text)| (release_name(*release), text.as_bytes()));
+        timed_write(&self.release_files, &Vec::from_iter(named)).map_err(within(&self.releases))?;
+        self.synced_releases.lock().extend(releases.iter().map(|(release, _)| release));
         Ok(())
     }
 

@@ -65,7 +65,7 @@ impl ShortFiles {
     /// Writes files, each of which may only ever have one content. When this returns, all are on the disk.
     pub(crate) fn write(&self, files: &[Named]) -> io::Result<()> {
         let are_short = files.iter().all(|(_, bytes)| bytes.len() <= MAX_SHORT_BYTES);
-        let uses_log = are_short && self.are_many();
+        let uses_log = are_short && !files.is_empty() && self.are_many();
         self.short_ones.fetch_add(if are_short { files.len() } else { 0 }, SeqCst);
         if !uses_log {
             return files

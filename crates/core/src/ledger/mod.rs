@@ -40,7 +40,7 @@ pub use tick::Pace;
 use tried::Tried;
 pub use view::LedgerView;
 
-use crate::{closing::Extensions, job::JobError};
+use crate::{closing::Extensions, job::JobError, scheduler::worth_fetching_ahead};
 
 /// After so many of a final block's submissions have left the pool, whoever waits for it gets a turn. A view may.
 const REMOVED_TOGETHER: usize = 512;
@@ -139,9 +139,11 @@ impl Ledger {
     /// The mix as it will be if the offers that wait for a block become final, if any wait.
     pub(crate) fn expected_mix(&self) -> Option<Mix> {
         let (state, statements) = (self.state.read(), self.statements.lock());
-        let mut draft = None;
+        let (mut draft, is_worth_haste) = (None, worth_fetching_ahead(state.progress().mix()?));
         for waiting in statements.valid() {
-            if let Entry::Statement(Signed { body: Statement::Offer(_), .. }) = &waiting.entry {
+            if let Entry::Statement(Signed { body: Statement::Offer(offer), .. }) = &waiting.entry
+                && is_worth_haste(offer.task)
+            {
                 // An offer that another has beaten fails here, as it will in a block.
                 let _ = draft.get_or_insert_with(|| state.draft()).apply(&waiting.entry);
             }
@@ -188,12 +190,7 @@ impl Ledger {
         self.intake.lock().pool.len()
     }
 
-    /// Keeps an authentic statement for a block, if it is or may become valid.
-    pub(crate) fn pool_statement(&self, signed: Signed<Statement>, from_author: bool) {
-        self.pool_statements([(signed, from_author)]);
-    }
-
-    /// The same for several, each with whether its author sent it.
+    /// Keeps the authentic statements that are or may become valid for a block. Each comes with whether its author sent it.
     pub(crate) fn pool_statements(&self, all: impl IntoIterator<Item = (Signed<Statement>, bool)>) {
         let state = self.state.read();
         let mut trial = Trial::on(&state);

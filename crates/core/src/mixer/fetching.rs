@@ -8,7 +8,7 @@ use parmix_crypto::{ServerId, Step};
 use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Task, layout::Layout};
 
 use super::Mixer;
-use crate::scheduler::Duty;
+use crate::scheduler::{Duty, worth_fetching_ahead};
 
 /// Blobs, with the task that they are wanted for and this server's place in the line for it. The place of
 /// an author is 0, and its checkers follow.
@@ -46,7 +46,12 @@ impl Mixer {
             let input = mix.source(task)?.blobs().to_vec();
             Some((task, place, [input, offered].concat()))
         };
-        self.scheduler.pending().filter_map(want).collect()
+        let is_worth_it = worth_fetching_ahead(mix);
+        self.scheduler
+            .pending()
+            .filter(|(duty, ..)| is_worth_it(duty.task()))
+            .filter_map(want)
+            .collect()
     }
 
     /// A batch of the second phase has a part from every batch of the first. Its committee fetches each
@@ -94,7 +99,8 @@ impl Mixer {
                 .then(|| (task, 0, shares.flat_map(Offered::held).collect()))
         };
         let due = self.scheduler.open_tracks(mix).flat_map(|attempt| mix.due_in(attempt));
-        due.filter_map(want).collect()
+        let is_worth_it = worth_fetching_ahead(mix);
+        due.filter(|&task| is_worth_it(task)).filter_map(want).collect()
     }
 
     /// This server's place, from 1 to T, among those who are first called to check an offer.

@@ -147,9 +147,9 @@ impl Core {
 
     pub(super) fn add_posts(&self, statements: Vec<Signed<Statement>>, effects: &mut Effects) {
         effects.send.extend(Outgoing::of_statements(&statements));
-        for signed in statements {
-            self.ledger.pool_statement(signed.clone(), true);
-            effects.statements.push(signed);
+        if !statements.is_empty() {
+            self.ledger.pool_statements(statements.iter().map(|signed| (signed.clone(), true)));
+            effects.statements.extend(statements);
             effects.wake_board = true;
         }
     }

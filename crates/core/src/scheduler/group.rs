@@ -7,7 +7,7 @@
 use parmix_crypto::BatchId;
 use parmix_protocol::{Attempt, Mix, Task};
 
-use crate::tuning::small::{MAX_POINTS, MIN_BATCHES};
+use crate::tuning::small::{MAX_POINTS, MIN_BATCHES, TRACKS_THAT_FILL_WAITS};
 
 /// The questions' tracks, or the comments'.
 #[derive(Clone, Copy)]
@@ -64,6 +64,13 @@ pub(crate) fn is_spare(mix: &Mix, task: Task) -> bool {
 /// Whether `batch` is one of many small ones.
 pub(crate) fn is_small_batch(mix: &Mix, batch: BatchId) -> bool {
     mix.batch_count() >= MIN_BATCHES && weight(mix, batch) <= MAX_POINTS
+}
+
+/// Tells whether a task's blobs are worth fetching before their job is due. Among hundreds of small tracks they are not:
+/// the others fill the wait, and foreseeing every server's next job costs a third of all planning.
+pub(crate) fn worth_fetching_ahead(mix: &Mix) -> impl Fn(Task) -> bool {
+    let is_crowded = mix.tracks_under_way() >= TRACKS_THAT_FILL_WAITS;
+    move |task| !(is_crowded && is_small_batch(mix, task.batch()))
 }
 
 /// A measure of the work on a batch: its points.

@@ -43,7 +43,7 @@ pub(crate) use duty::committee;
 pub use duty::{Duty, Queue};
 use duty::{StrayShares, beaten_shuffles, needed, open_duties};
 pub use group::{Group, current};
-pub(crate) use group::{is_small_batch, is_spare};
+pub(crate) use group::{is_small_batch, is_spare, worth_fetching_ahead};
 pub(crate) use handovers::work_unit;
 use order::Order;
 use parmix_crypto::{BatchId, ServerId};

@@ -176,9 +176,13 @@ impl Honest {
     }
 
     fn store(&self, bytes: &[u8]) -> Result<Vec<Blob>, JobError> {
-        let blob = Blob::of(bytes);
-        self.disk.write(blob, bytes)?;
-        Ok(vec![blob])
+        self.store_all(&[bytes])
+    }
+
+    fn store_all(&self, all: &[&[u8]]) -> Result<Vec<Blob>, JobError> {
+        let named = Vec::from_iter(all.iter().map(|&bytes| (Blob::of(bytes), bytes)));
+        self.disk.write_all(&named)?;
+        Ok(named.into_iter().map(|(blob, _)| blob).collect())
     }
 
     fn deal(&self, round: &Round, part: u16) -> Result<Statement, JobError> {
@@ -245,7 +249,7 @@ impl Honest {
         let (claim, endorsement) =
             decrypt::endorse(keys, self.key_share(progress)?, batch, &rows, &plaintexts)?;
         let tally = accepted.track().count(&plaintexts);
-        let blobs = [self.store(&pack(&plaintexts))?, self.store(&tally)?].concat();
+        let blobs = self.store_all(&[&pack(&plaintexts), &tally])?;
         let offer = new_offer(progress, Task::Output { batch }, blobs)?;
         Ok(Statement::Offer(Offer { claim: claim.to_bytes(), endorsement, ..offer }))
     }

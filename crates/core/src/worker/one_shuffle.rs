@@ -35,20 +35,12 @@ impl Gate {
     pub(super) fn release_output(
         &self,
         mix: &Mix,
-        &Slot { batch, step, .. }: &Slot,
+        slot: &Slot,
         output: &[u8],
     ) -> Result<Vec<Blob>, JobError> {
-        let parts = cut(output, &mix.blob_lens(Task::Shuffle { batch, step }));
-        let blobs = Vec::from_iter(parts.iter().map(|part| Blob::of(part)));
-        let names = Vec::from_iter(blobs.iter().flat_map(|blob| blob.digest.0));
-        self.fix(Release::Output(batch, step), Digest::of(&names))?;
-        for (&blob, part) in blobs.iter().zip(&parts) {
-            self.disk.write(blob, part)?;
-        }
-        let named = blobs.iter().map(|blob| blob.digest).zip(parts);
-        let hinted = hints::Batch::of(mix.track_of(batch).key(), named);
-        hinted.zip(self.disk.hints()).inspect(|(output, store)| output.keep(*store));
-        Ok(blobs)
+        let parts = cut(mix, slot, output);
+        self.let_out(mix, slot, &parts, None)?;
+        Ok(parts.into_iter().map(|(blob, _)| blob).collect())
     }
 
     /// Releases a whole shuffle, whether or not its output has gone ahead.
@@ -59,30 +51,62 @@ impl Gate {
         output: &[u8],
         proof: &[u8],
     ) -> Result<Offer, JobError> {
-        let (mut blobs, proof_blob) = (self.release_output(mix, slot, output)?, Blob::of(proof));
-        blobs.push(proof_blob);
+        let (parts, proof) = (cut(mix, slot, output), (Blob::of(proof), proof));
+        let blobs = parts.iter().chain([&proof]).map(|&(blob, _)| blob).collect();
         let id = OfferId { task: Task::Shuffle { batch, step }, author: server };
         let offer = mix.offer_by(id, blobs).ok_or(JobError::NotDue)?;
-        // Two proofs of one output could give away its permutation.
-        self.fix(Release::Offer(batch, step), offer.digest())?;
-        self.disk.write(proof_blob, proof)?;
+        self.let_out(mix, slot, &parts, Some((offer.digest(), proof)))?;
         Ok(offer)
     }
 
-    /// Succeeds only once the journal has this very digest.
-    fn fix(&self, release: Release, digest: Digest) -> Result<(), JobError> {
-        let (Release::Output(batch, step) | Release::Offer(batch, step)) = release;
+    /// Journals and then stores an output's `parts`, and with them any `offer`, which is its digest and its proof.
+    fn let_out(
+        &self,
+        mix: &Mix,
+        slot @ &Slot { batch, step, .. }: &Slot,
+        parts: &[Named],
+        offer: Option<(Digest, Named)>,
+    ) -> Result<(), JobError> {
+        let (offer, proof) = offer.unzip();
+        let names = Vec::from_iter(parts.iter().flat_map(|(blob, _)| blob.digest.0));
+        let mut entries = Vec::with_capacity(2);
+        entries.push((Release::Output(batch, step), Digest::of(&names)));
+        // Two proofs of one output could give away its permutation.
+        entries.extend(offer.map(|digest| (Release::Offer(batch, step), digest)));
+        self.fix(slot, &entries)?;
+        self.disk.write_all(&[parts, proof.as_slice()].concat())?;
+        let named = parts.iter().map(|&(blob, part)| (blob.digest, part));
+        let hinted = hints::Batch::of(mix.track_of(batch).key(), named);
+        hinted.zip(self.disk.hints()).inspect(|(output, store)| output.keep(*store));
+        Ok(())
+    }
+
+    /// Succeeds only once the journal has these very digests.
+    fn fix(
+        &self,
+        &Slot { batch, step, .. }: &Slot,
+        entries: &[(Release, Digest)],
+    ) -> Result<(), JobError> {
         let _journal = self.journal.get(batch.index() % self.journal.len()).map(Mutex::lock);
-        match self.disk.released(release)? {
-            None => Ok(self.disk.note_release(release, digest)?),
-            Some(earlier) if earlier == digest => Ok(()),
-            Some(_) => Err(JobError::SecondShuffle(batch, step)),
+        let mut new = Vec::new();
+        for &(release, digest) in entries {
+            match self.disk.released(release)? {
+                None => new.push((release, digest)),
+                Some(earlier) if earlier == digest => {}
+                Some(_) => return Err(JobError::SecondShuffle(batch, step)),
+            }
         }
+        Ok(self.disk.note_releases(&new)?)
     }
 }
 
+/// A blob with its bytes.
+type Named<'a> = (Blob, &'a [u8]);
+
 /// Cuts an output into the parts whose lengths come before the proof's.
-fn cut<'a>(mut output: &'a [u8], blob_lens: &[usize]) -> Vec<&'a [u8]> {
-    let lens = blob_lens.split_last().map_or(&[][..], |(_proof, parts)| parts);
-    lens.iter().map(|&len| output.split_off(..len).unwrap_or_default()).collect()
+fn cut<'a>(mix: &Mix, &Slot { batch, step, .. }: &Slot, mut output: &'a [u8]) -> Vec<Named<'a>> {
+    let mut lens = mix.blob_lens(Task::Shuffle { batch, step });
+    lens.pop();
+    let parts = lens.into_iter().map(|len| output.split_off(..len).unwrap_or_default());
+    parts.map(|part| (Blob::of(part), part)).collect()
 }

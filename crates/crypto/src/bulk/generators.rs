@@ -5,7 +5,9 @@
 
 use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError};
 
-use curve25519_dalek::{RistrettoPoint, Scalar, ristretto::RistrettoBasepointTable};
+use curve25519_dalek::{
+    RistrettoPoint, Scalar, ristretto::RistrettoBasepointTable, traits::VartimeMultiscalarMul,
+};
 use parmix_simd::{Backend, Points, SecretWeights};
 use rayon::prelude::*;
 
@@ -26,6 +28,16 @@ pub(crate) static BLINDING: LazyLock<RistrettoBasepointTable> = LazyLock::new(||
 /// `G₀` and `G₁`. Half of a proof's commitments are to one or two values, where a sum in lanes is nearly all fixed cost.
 static FIRST: LazyLock<Vec<RistrettoBasepointTable>> =
     LazyLock::new(|| (0..2).map(|i| RistrettoBasepointTable::create(&generator(i))).collect());
+
+/// A sum of up to so many terms is quicker with dalek, since one in lanes costs as much as 20 terms before its first.
+const FEW: usize = 16;
+
+/// The first [`FEW`] generators, for dalek's sums and for the portable backend's.
+static SHORT: LazyLock<(Vec<RistrettoPoint>, Points)> = LazyLock::new(|| {
+    let points = Vec::from_iter((0..FEW).map(generator));
+    let words = Vec::from_iter(points.iter().map(|point| point.compress().0));
+    (points, Backend::PORTABLE.decode(&words).expect("dalek encoded them"))
+});
 
 /// The lock guards only the list. A thread that held it while rayon ran could steal a task that
 /// needs it, and wait for itself.
@@ -68,7 +80,23 @@ fn blocks(n: usize) -> Vec<Arc<Block>> {
 pub(crate) fn prepare(n: usize) {
     LazyLock::force(&BLINDING);
     LazyLock::force(&FIRST);
+    LazyLock::force(&SHORT);
     blocks(n);
+}
+
+/// `Σᵢ values[i]·Gᵢ + Σₖ factors[k]·points[k]`, for public scalars and a few `points`.
+pub(crate) fn sum_with(
+    values: &[Scalar],
+    factors: &[Scalar],
+    points: &[RistrettoPoint],
+) -> RistrettoPoint {
+    match SHORT.0.get(..values.len()) {
+        Some(short) => RistrettoPoint::vartime_multiscalar_mul(
+            values.iter().chain(factors),
+            short.iter().chain(points),
+        ),
+        None => sum(values) + RistrettoPoint::vartime_multiscalar_mul(factors, points),
+    }
 }
 
 /// `Σᵢ values[i]·Gᵢ`, for public values.
@@ -86,6 +114,9 @@ pub(crate) fn secret_sums(lists: &[SecretWeights]) -> Sums {
     if longest <= FIRST.len() {
         let sum = |list: &SecretWeights| FIRST.iter().zip(list.values).map(|(g, v)| g * v).sum();
         return Sums::new(lists.par_iter().map(sum).collect());
+    }
+    if longest <= FEW {
+        return Backend::PORTABLE.secret_sums(lists, [&SHORT.1]);
     }
     // Lists that are apart make their tables twice, which costs less than finishing each list's sum several times.
     let threads = rayon::current_num_threads();

@@ -264,14 +264,24 @@ impl Mixing {
     }
 }
 
-/// Runs `work` on `pool`, with no other thread in between. A small job costs little more than each turn to a thread.
+/// Runs `work` on a pool of one thread, with no other thread in between. Each turn to one costs a small job a tenth more.
 async fn run_on<T: Send + 'static>(
     pool: &ThreadPool,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
+    /// Waits for the work if the round stops meanwhile, so that no job outlives its round.
+    struct Unfinished<'a>(&'a ThreadPool);
+    impl Drop for Unfinished<'_> {
+        fn drop(&mut self) {
+            self.0.install(|| ());
+        }
+    }
     let ((done, outcome), span) = (oneshot::channel(), tracing::Span::current());
     pool.spawn(move || _ = done.send(catch_unwind(AssertUnwindSafe(|| span.in_scope(work)))));
-    outcome.await.expect("a pool runs all that it is given").unwrap_or_else(|it| resume_unwind(it))
+    let unfinished = Unfinished(pool);
+    let outcome = outcome.await.expect("a pool runs all that it is given");
+    std::mem::forget(unfinished);
+    outcome.unwrap_or_else(|panic| resume_unwind(panic))
 }
 
 /// The memory that a job takes while it runs.
