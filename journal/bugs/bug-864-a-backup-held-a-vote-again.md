@@ -23,7 +23,7 @@ We then noted, by reading, that a rerun might follow another round of the vote t
 
 **With `--new-register`.** That must work when the old board is gone, so `propose` went ahead, and old nodes that held the result signed. We had thought that only a new format could stop it. But the successor cannot start without those nodes' disks, and each of them knows what it has held. Three things were missing, and none is in the record.
 
-- **A name for the vote.** A proposal's terms name their vote, but a new federation's folder began a new one. It now takes the name from the notes in the vote's own folder.
+- **A name for the vote.** A proposal's terms name their vote, but a new federation's folder began a new one. A later vote's name now follows from its folder's `vote.id`, which every copy has from `parmix new` on. One that release 0.6.0 has named takes that name from its folder's notes. Our first version had only the notes, and missed a copy from before the first proposal.
 - **A memory that needs no board.** A node marks a round `sealed`, and takes that back if it is aborted. The mark outlasts a removal. A folder of 0.6.0 gets its marks when the node next starts.
 - **A way for a leaver to learn what waits.** It holds no proposal. So `hand-over` asks the successor's nodes which votes they have approved, and believes T + 1.
 
@@ -31,8 +31,8 @@ We then noted, by reading, that a rerun might follow another round of the vote t
 
 We did not match votes by title and questions: a body may well ask the same again next year, and a node's refusal cannot be overruled. Nor did we take the override from `--new-register`, since a lost board needs it.
 
-**Cost.** One empty file for each round, one more address in the API, and one more question in `hand-over`. **Test.** `bug_864_a_vote_gets_no_second_result_though_the_organiser_insists`.
+**Cost.** One empty file for each round, one more address in the API, and one more question in `hand-over`. A round that was sealed and then given up is held again from a new folder. **Tests.** `bug_864_a_vote_gets_no_second_result_though_the_organiser_insists`, and `bug_864_a_folder_from_before_…`.
 
-**What is left.** A folder from before the vote was proposed does not know its name, and is a new vote with a warning (`tests/known-issues/bug_864_*`). A backup that is proposed with `--new-register` after a second change of all bodies meets no node that held it.
+**What is left.** The same questions in a new folder are a new vote, with a warning: a body may ask again. So is a copy from before the proposal of a vote that release 0.6.0 has named. A backup that is proposed with `--new-register` after a second change of all bodies meets no node that held it.
 
-**The rest of the design, which needs new signed bytes.** A later vote's manifest names the key in its folder's `vote.id`, which every copy has from `parmix new` on. A successor's file lists the keys of the votes that have been sealed on the line, beside its changes. An old node refuses a list that lacks one that it knows, and the board makes void a round whose key is listed. That makes the three parts above needless.
+**The rest of the design, which needs new signed bytes.** A later vote's manifest has that name. A successor's file lists the names of the votes that have been sealed on the line, beside its changes. An old node refuses a list that lacks one that it knows, and the board makes void a round whose name is listed. That makes the three parts above needless.

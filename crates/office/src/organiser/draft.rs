@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parmix_budget::limits;
 use parmix_crypto::{
-    RoundId,
+    Digest, RoundId,
     sign::{SigningKey, VerifyingKey},
 };
 use parmix_protocol::{
@@ -196,12 +196,8 @@ impl Unsent {
         refuse_excess(&document)?;
         let earlier = followed.or(last).map(|it| &it.on);
         let mut on = OnRegister::new(&document, earlier, at_ms, &office.key()?);
-        // Under other bodies the vote keeps its name, so that the old nodes can tell whether they have held it.
-        if let (Some(on), None, Some(_)) = (&mut on, earlier, line)
-            && let Some(own) = Draft::own(&plan.folder)?
-            && own.register.line() == register.line()
-        {
-            on.vote = office.own_vote(own.document.id())?.unwrap_or(on.vote);
+        if let (Some(on), None, Some(_)) = (&mut on, earlier, line) {
+            on.vote = lasting_name(plan, office, &register)?.unwrap_or(on.vote);
         }
         let terms = checked_terms(office, keys, &document, on)?;
         let draft = Draft { register, document };
@@ -223,6 +219,18 @@ pub fn vote_key(plan: &Plan) -> Result<Option<VerifyingKey>> {
     }
     serde_json::from_slice(&plan.folder.read(VOTE_ID)?)
         .with_context(|| format!("{VOTE_ID} is damaged; take it from a backup of this folder"))
+}
+
+/// What a later vote is called in every copy of its folder and under any bodies, so that nodes can tell if they have held it.
+fn lasting_name(plan: &Plan, office: &Office, register: &Register) -> Result<Option<Digest>> {
+    // Release 0.6.0 called a vote by its first proposal.
+    if let Some(own) = Draft::own(&plan.folder)?.filter(|it| it.register.line() == register.line())
+        && let Some(vote) = office.own_vote(own.document.id())?
+    {
+        return Ok(Some(vote));
+    }
+    let name = |key: VerifyingKey| Digest::of(&[key.0, register.line().0.0].concat());
+    Ok(vote_key(plan)?.map(name))
 }
 
 /// Gives a later vote's folder its [`vote_key`], unless it has one. Nobody keeps the secret.

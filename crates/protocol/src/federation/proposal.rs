@@ -57,7 +57,7 @@ pub struct Terms {
 pub struct OnRegister {
     /// The register.
     pub register: RegisterId,
-    /// The id of the first proposal of the same vote. `parmix approve` shows a vote's latest proposal first.
+    /// What all proposals of one vote share, on any register of a line. `parmix approve` shows a vote's latest proposal first.
     pub vote: Digest,
     /// When the organiser made this one.
     pub at_ms: u64,

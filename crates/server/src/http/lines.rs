@@ -139,7 +139,7 @@ pub(super) async fn knowledge(
     }
 }
 
-/// The votes that this node's operator has approved on one register of a line, each by the id of its first proposal.
+/// The votes that this node's operator has approved on one register of a line.
 #[utoipa::path(get, path = "/v1/lines/{line}/{register}/votes", tag = "organiser",
     params(
         ("line" = RegisterId, Path, description = "The id of the line's first register."),
