@@ -1,6 +1,6 @@
 # Assurances name a page's nonce
 
-2027-01-10. In force. It replaces the dated assurances of [one-connection-a-member](one-connection-a-member.md).
+2027-01-10. In force. It replaces the dated assurances of [one-connection-a-member](one-connection-a-member.md). Today's page sends its nonce [with its request for the opening](one-server-proves-the-opening.md), and presumes nothing.
 
 ## The problem
 

@@ -8,8 +8,8 @@
 
 **Fix.** Presuming is deleted, in the page and in the lab's browsers. Every page hears T + 1 servers first. If any of them speaks of a withdrawal or an end, the ballot waits for T + 1 answers on that too (740).
 
-**Cost.** A member of a first vote takes T + 2 connections again, as in a later vote (1436). A tester measured that path at about 280 members a second on one core of ports, where presuming had 700. We have not measured it since.
-The nodes still give [assurances](../assurances-with-a-nonce.md), and the schedule still has its sparing form. With those, one server could prove the opening on a connection that is then kept. That is not built.
+**Cost.** A member of a first vote took T + 2 connections again, as in a later vote (1436). A tester measured that path at about 280 members a second on one core of ports, where presuming had 700.
+One server now [proves the opening](../one-server-proves-the-opening.md), which has won that back.
 
 **Tests.** `web/test/browser/large.test.ts`, and the case of this number.
 

@@ -30,6 +30,17 @@ The likely cause is that a page judged its server by the few seconds of one samp
 
 **Tests.** `web/test/unit/download.test.ts` plays a crowd, breaks and four kinds of liar in simulated time, and counts the copies sent. The tester's case is in `tests/cases/timed`.
 
-**Left.** A manifest goes at the readers' rate, `readers_mbit_s`, and uncompressed. By default nine servers give one of 4 MB to nine members a second. A liar who sends a false file just fast enough not to be outrun can hold a page for up to 16 MiB.
+**Packed.** A manifest went uncompressed, since a browser unpacks a liar's answer without a bound. A node now also serves it as a gzip file, in ranges, and the page unpacks that itself in steps of 4 KiB, up to 16 MiB.
+One of up to 16 KiB [comes with the opening](../one-server-proves-the-opening.md), outside the readers' rate.
 
-**Still open on 2027-01-10.** A later vote with a long manifest reaches members slowly. **No test shows it.** Only a benchmark shows it.
+| manifest | bytes | packed | members a second, at the default rate of nine servers |
+|---|---|---|---|
+| 425 regions of six candidates, each with 1,000 characters of real prose | 2,902,076 | 920,086 | 12, and now 39 |
+| the same with names alone | 175,072 | 26,417 | 206, and now 1,360 |
+
+The sizes are gzip's, for JSON of that shape. The rates are worked out from them, and were not played. `web/test/unit/packed.test.ts` counts the bytes, and has a file that unpacks to too much.
+
+**Left.** Each page still fetches all regions' statements, because the round's id is the hash of the whole manifest. The cure is a manifest that names each constituency's questions by a hash, which changes signed bytes.
+Safari before 16.4 fetches it unpacked. A liar who sends a false file just fast enough not to be outrun can hold a page for up to 16 MiB.
+
+**No test shows it.** Only a benchmark shows it.

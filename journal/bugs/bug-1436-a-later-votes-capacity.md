@@ -1,15 +1,17 @@
 # Bug 1436: a later vote's capacity
 
-2027-01-10. In force. Open.
+2027-01-10. In force. Fixed.
 
 **Who found it.** The benchmarks of the ports.
 
-**How it shows.** Every member takes five connections or more, so a server's capacity is down to two fifths of the benchmarks' figure.
+**How it showed.** Every member of a later vote took five connections or more, and once presuming was deleted so did every member of a first. A server's capacity was down to two fifths of the benchmarks' figure.
 
-A page asks T + 1 servers which round is open before it shows a ballot. `preflight`'s figure for that has not been measured.
+**Cause.** The page asked T + 1 servers which round is open.
 
-**Cause.** The page asks T + 1 servers which round is open.
+**Fix.** [One server proves what T + 1 say](../one-server-proves-the-opening.md), and encloses the manifest and the key. A member of either vote makes one connection and three requests.
 
-**Left to try.** Let one server prove T + 1 answers.
+**Cost.** Each server signs up to 180 assurances a second while members come.
 
-Expected to fail: `known_issue_1436`.
+**Tests.** In `web/test/browser/generator.test.ts`, a member who wins a single handshake has a receipt, and the bounds on connections are those of 0.6.0's first vote. `large.test.ts` has a later vote.
+
+**Left.** A page that follows a meeting or waits for an opening holds T + 1 requests, so that no liar can delay a vote.

@@ -44,9 +44,11 @@ export async function tap(nodePort: number, tls: TlsOptions, silence?: Silence):
   // A node treats an address by its past, so each tap has a new one.
   const localAddress = `127.17.0.${++taps}`;
   const handshakes = secure({ ...tls, ALPNProtocols: ["http/1.1"] }, (client) => {
+    // A client that has hung up by now has no port.
+    const connection = connections.get(client.remotePort!);
+    if (!connection) return void client.destroy();
     const socket = createConnection({ port: nodePort, host: "127.0.0.1", localAddress });
     const node = connect({ socket, rejectUnauthorized: false });
-    const connection = connections.get(client.remotePort!)!;
     connection.isResumed = client.isSessionReused();
     carry(hold(client), hold(node), connection, silence);
   });
