@@ -1,9 +1,12 @@
 //! Measures how many members a second a vote can have, as far as this machine goes, for `parmix preflight`.
 //!
-//! It serves some visits through the real door, on loopback, and reads the CPU time of the thread that served them.
-//! It then times the disk on a full block. A link cannot be measured from one end, so that figure is worked out.
+//! It plays members' visits through the real door, with TLS, on loopback, and reads the CPU time of the thread that served
+//! them. It then times the disk on a full block. A link cannot be measured from one end, so that
+//! figure is worked out. `bench/capacity.py` holds the figure for the cores against real nodes.
 
 use std::{
+    convert::Infallible,
+    hint::black_box,
     io::{self, Write},
     num::NonZeroU32,
     path::Path,
@@ -11,31 +14,51 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Router, http::request::Parts, routing::get};
-use parmix_crypto::{MemberId, PublicKey, RoundId, sign::SigningKey, submission};
+use axum::{Router, body::Body, http::request::Parts, response::Response};
+use bytes::Bytes;
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, ready, try_join_all},
+    stream,
+};
+use parmix_crypto::sign::{Signature, SigningKey, VerifyingKey};
 use parmix_protocol::chain::MAX_BLOCK_BYTES;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::runtime::{Builder, Handle};
+use tokio::{
+    runtime::{Builder, Handle},
+    time::sleep,
+};
 
 use crate::{
-    net::{Access, Accounts, Door, Lane, RequestBody, Route, Season, Service},
+    net::{
+        Access, Accounts, Door, Handler, Lane, Origin, RequestBody, Route, Season, Service,
+        Shortcut,
+    },
     tls::Certificate,
 };
 
-const VISITS: u32 = 100;
-/// A ballot with a full comment has so many points, and with what a block adds so many bytes.
-const WIDTH: usize = 6;
+/// So many browsers visit at once, each so many times.
+const BROWSERS: u32 = 32;
+const VISITS_EACH: u32 = 8;
+/// A ballot with a full comment, and what a block adds to it.
 const BALLOT_BYTES: usize = 340;
-/// A look-up's answer, with the proof of the opening and the assurances.
-const LOOK_UP_BYTES: usize = 4500;
-/// All that a server sends to a visitor: a handshake, that answer, a receipt, and the heads of packets and answers.
-const VISIT_BYTES: usize = 3000 + LOOK_UP_BYTES + 1500 + 1500;
-/// A real visit costs this many times the one here, which has warm caches, and neither a ledger nor a board.
-const REAL_VISIT: f64 = 2.0;
-/// Every node checks, orders and stores every ballot and presence. That costs as much as so many checks of one alone.
-const CHECKS_PER_BALLOT: f64 = 1.0;
-/// The share of the cores that members can have. The rest is for the board's views, and for hedges.
-const USABLE: f64 = 0.8;
+/// The answers of a visit: the opening with its proof and assurances, the look-up at the review, and the receipt.
+const OPENING_BYTES: usize = 3500;
+const LOOK_UP_BYTES: usize = 120;
+const RECEIPT_BYTES: usize = 1500;
+/// All that a server sends to a visitor: a handshake, those answers, and the heads of packets and answers.
+const VISIT_BYTES: usize = 3000 + OPENING_BYTES + LOOK_UP_BYTES + RECEIPT_BYTES + 1500;
+/// The opening waits for other servers, and the receipt for a block. Only the waking costs CPU, so the wait is short.
+const WAIT: Duration = Duration::from_millis(1);
+/// A real visit costs this many times the one here, which has warm caches and no ledger. This and the next two were
+/// measured on real nodes: see journal/preflights-members-a-second.md.
+const REAL_VISIT: f64 = 1.8;
+/// Every node checks, orders and stores every ballot and presence. That costs as much as so many visits here.
+const VISITS_PER_BALLOT: f64 = 0.24;
+/// A board that makes blocks without pause costs as much as so many of them a second, however few ballots it has.
+const BOARDS_VISITS_A_SECOND: f64 = 300.0;
+/// The share of the cores that can be used before members wait.
+const USABLE: f64 = 0.9;
 /// A view waits for so many small syncs beside its block's, and this long for the network.
 const SYNCS_PER_VIEW: u32 = 3;
 const VIEW_NETWORK: Duration = Duration::from_millis(80);
@@ -65,17 +88,20 @@ pub struct Machine<'a> {
     pub nodes: usize,
 }
 
-/// It blocks for about a second.
+/// It blocks for a second or two.
 pub fn measure(machine: Machine<'_>) -> io::Result<Capacity> {
     let Machine { certificate, threads, folder, share, nodes } = machine;
-    let (visit, check) = time_visit(certificate)?;
-    let member_s =
-        share * REAL_VISIT * visit.as_secs_f64() + CHECKS_PER_BALLOT * check.as_secs_f64();
+    let visit_s = time_visit(Certificate::self_signed().map_err(io::Error::other)?)?.as_secs_f64();
+    // A dearer key, such as RSA's, adds to a visit and to nothing else.
+    let own_visit = certificate.filter(|it| it.validity().is_some()).map(time_visit).transpose()?;
+    let key_s = own_visit.map_or(0.0, |own| (own.as_secs_f64() - visit_s).max(0.0));
+    let member_s = share * (REAL_VISIT * visit_s + key_s) + VISITS_PER_BALLOT * visit_s;
+    let cores_for_members = USABLE * threads as f64 - BOARDS_VISITS_A_SECOND * visit_s;
     // A server relays its own members' ballots to every other node, and with each about as much of presence.
     let sent_bytes = share * (VISIT_BYTES + 2 * BALLOT_BYTES * nodes.saturating_sub(1)) as f64;
     let received_bytes = (2 * BALLOT_BYTES) as f64;
     Ok(Capacity {
-        cores: USABLE * threads as f64 / member_s,
+        cores: cores_for_members.max(0.0) / member_s,
         disk: (MAX_BLOCK_BYTES / BALLOT_BYTES) as f64 / time_view(folder)?.as_secs_f64(),
         link: 100e6 / 8.0 / sent_bytes.max(received_bytes),
     })
@@ -101,17 +127,14 @@ fn time_view(folder: &Path) -> io::Result<Duration> {
     Ok(VIEW_NETWORK + began.elapsed() / VIEWS)
 }
 
-/// The CPU time of one visit, which is a handshake, a look-up, a presence and a ballot; and of one ballot's check.
-fn time_visit(certificate: Option<Arc<Certificate>>) -> io::Result<(Duration, Duration)> {
-    let certificate = match certificate.filter(|it| it.validity().is_some()) {
-        Some(certificate) => certificate,
-        None => Certificate::self_signed().map_err(io::Error::other)?,
-    };
-    let check = checker()?;
-    let router = Router::new().route("/", get(async || [0; LOOK_UP_BYTES]).post(check.clone()));
+/// The CPU time of one visit: a handshake, the opening, a look-up with a presence, and a ballot.
+fn time_visit(certificate: Arc<Certificate>) -> io::Result<Duration> {
+    let signer = SigningKey::from_seed(&[0; 32]);
+    let answers = Answers { signer: signer.public(), presence: signer.sign(&[0; 32]) };
+    let handler = Handler { router: Router::new(), shortcut: Some(Arc::new(answers)) };
     let routes = move |head: &mut Parts, _| {
         let lane = Lane::Intake { has_sequel: head.uri.query() == Some("keep") };
-        Route { handler: router.clone().into(), lane, body: RequestBody::Whole(0) }
+        Route { handler: handler.clone(), lane, body: RequestBody::Whole(BALLOT_BYTES) }
     };
     let server = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let door = {
@@ -129,43 +152,75 @@ fn time_visit(certificate: Option<Arc<Certificate>>) -> io::Result<(Duration, Du
             on_shed: Box::new(drop),
             season: Box::new(|| Season::Open),
         };
-        Door::open(([127, 0, 0, 1], 0).into(), 64, service)?
+        Door::open(([127, 0, 0, 1], 0).into(), 8 * BROWSERS as usize, service)?
     };
-    let url = format!("https://{}/", door.address()?);
+    let url = format!("https://{}", door.address()?);
     server.spawn(door.run());
 
     let server_cpu = async || server.spawn(async { clock_gettime(ClockId::ThreadCPUTime) }).await;
-    let used = Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let browser = reqwest::Client::builder().no_proxy().tls_danger_accept_invalid_certs(true);
-        let browser = browser.timeout(Duration::from_secs(10)).build().map_err(io::Error::other)?;
-        let before = server_cpu().await?;
-        for _ in 0..VISITS {
-            let kept = format!("{url}?keep");
-            for request in [browser.get(&kept), browser.get(&kept), browser.post(&url)] {
-                let response = request.send().await.map_err(io::Error::other)?;
-                response.bytes().await.map_err(io::Error::other)?;
+    let visit_often = async |browser: &reqwest::Client| {
+        for _ in 0..VISITS_EACH {
+            let opening = browser.get(format!("{url}/opening?keep"));
+            let look_up = browser.get(format!("{url}/member?keep"));
+            let ballot = browser.post(format!("{url}/ballot")).body(vec![0; BALLOT_BYTES]);
+            for request in [opening, look_up, ballot] {
+                request.send().await?.error_for_status()?.bytes().await?;
             }
         }
+        reqwest::Result::Ok(())
+    };
+    let browser = |_| {
+        let browser = reqwest::Client::builder().no_proxy().tls_danger_accept_invalid_certs(true);
+        browser.timeout(Duration::from_secs(30)).build().map_err(io::Error::other)
+    };
+    let used = Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let browsers = (0..BROWSERS).map(browser).collect::<io::Result<Vec<_>>>()?;
+        let before = server_cpu().await?;
+        try_join_all(browsers.iter().map(visit_often)).await.map_err(io::Error::other)?;
         Duration::try_from(server_cpu().await? - before).map_err(io::Error::other)
     })?;
-    let before = clock_gettime(ClockId::ThreadCPUTime);
-    (0..VISITS).for_each(|_| drop(check()));
-    let checking = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime) - before);
-    Ok((used / VISITS, checking.map_err(io::Error::other)? / VISITS))
+    Ok(used / (BROWSERS * VISITS_EACH))
 }
 
-/// A handler that checks a signature and a proof, as of a ballot with a comment.
-fn checker() -> io::Result<impl Fn() -> std::future::Ready<()> + Clone + Send + Sync> {
-    let (round, member, signer) =
-        (RoundId(Default::default()), MemberId(0), SigningKey::from_seed(&[0; 32]));
-    let key = Arc::new(PublicKey::stand_in(WIDTH).map_err(io::Error::other)?);
-    let body = submission::encrypt(round, &key, member, &[0; 30 * WIDTH], &[0; 32])
-        .map_err(io::Error::other)?;
-    let (signature, signer) = (signer.sign(&[0; 32]), signer.public());
-    Ok(move || {
-        let verdicts =
-            (signer.verify(&[0; 32], &signature), submission::check(round, &key, member, &body));
-        let _ = std::hint::black_box(verdicts);
-        std::future::ready(())
-    })
+/// Stands in for a round's handlers. A busy port checks presences, and leaves ballots to be checked with those that
+/// other servers relay.
+struct Answers {
+    signer: VerifyingKey,
+    presence: Signature,
+}
+
+impl Shortcut for Answers {
+    fn answer(
+        self: Arc<Self>,
+        head: &mut Parts,
+        _: Origin,
+        _: &Bytes,
+    ) -> Option<BoxFuture<'static, Response>> {
+        let later = |len| sleep(WAIT).map(move |()| vec![0; len]);
+        let answer = match head.uri.path() {
+            "/opening" => later(OPENING_BYTES).map(Body::from).boxed(),
+            "/member" => {
+                let _ = black_box(self.signer.verify(&[0; 32], &self.presence));
+                ready(Body::from(vec![0; LOOK_UP_BYTES])).boxed()
+            }
+            _ => {
+                let frame = stream::iter([vec![0; 2]]).chain(later(RECEIPT_BYTES).into_stream());
+                ready(Body::from_stream(frame.map(Ok::<_, Infallible>))).boxed()
+            }
+        };
+        Some(answer.map(Response::new).boxed())
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_server_has_less_capacity_than_a_witness_and_more_with_more_cores() {
+    let folder = tempfile::tempdir().unwrap();
+    let by_cores = |threads, share| {
+        let machine =
+            Machine { certificate: None, threads, folder: folder.path(), share, nodes: 11 };
+        measure(machine).unwrap().cores
+    };
+    let server = by_cores(2, 1.0);
+    assert!(server > 0.0 && server < by_cores(8, 0.0));
 }

@@ -710,15 +710,16 @@ async fn members(folder: &Folder, node: &Membership, settings: &Settings) -> Res
     } else {
         "Floods of handshakes fall on its proxy"
     };
-    // Such a page hears T + 1 servers before it shows the ballot, and then casts.
-    let connections = down + 2;
+    // Such a page follows the register at T + 1 servers.
+    let connections = down + 1;
     let [by_cores, by_disk, by_link] =
         [cores, disk, link].map(|rate| (rate / 100.0).round() * 100.0);
     let fact = format!(
         "with {down} of the servers down, the vote can have about {by_cores} members a second by this machine's cores, \
          {by_disk} by its disk, and {by_link} by each 100 Mbit/s of its link. That is for one connection a member. \
-         A ballot page takes {connections}: expect down to \
-         1/{connections} of the figures for the cores and the link. {floods}"
+         Where a chair can close the vote, a page takes {connections}: expect down to \
+         1/{connections} of the figures for the cores and the link. \
+         In a later vote on one register, the link takes half as many. {floods}"
     );
     let advice = if disk < cores {
         "use an SSD"
