@@ -126,6 +126,11 @@ pub struct InCredit;
 #[derive(Clone, Copy)]
 pub struct Sequel;
 
+/// Marks a request after which its member thinks for minutes. If connections must go, this one goes before those whose
+/// ballots are about to come.
+#[derive(Clone, Copy)]
+pub struct LongPause;
+
 /// Where one request goes.
 pub struct Route {
     /// What answers it.
@@ -299,6 +304,7 @@ impl Connection {
             head.extensions.insert(InCredit);
         }
         let mut route = routes(&mut head, sender.rights);
+        let is_before_pause = head.extensions.get::<LongPause>().is_some();
         let has_place = self.move_to(route.lane).await;
         // In an overload handshakes are scarce and places are not. So a look-up's connection is kept for the ballot.
         let is_spared = head.method == Method::GET && self.tables.is_overloaded.load(Relaxed);
@@ -363,7 +369,9 @@ impl Connection {
         self.meter.place().reach(Progress::Answered);
         // A stranger who reads gets a later place by taking data, and not by asking.
         if is_protected || has_waited || caller.is_listed() {
-            self.meter.place().waits_for_client(standing, now);
+            // The worst standing has the least grace.
+            let claim = if is_before_pause { Standing::Bad } else { standing };
+            self.meter.place().waits_for_client(claim, now);
         }
         let may_rest = matches!(route.lane, Lane::Intake { .. } | Lane::Watching { .. });
         Answer { response, is_request_read, may_rest }
@@ -543,6 +551,29 @@ mod tests {
             client.read_to_string(&mut answers).await.unwrap();
             assert_eq!(answers.matches("<>").count(), answered);
         }
+    }
+
+    #[tokio::test]
+    async fn a_member_who_thinks_gives_way_before_one_who_has_reviewed_for_a_while() {
+        let router = Router::new().fallback(async || "<>");
+        let lane = |_: &Parts| Lane::Intake { has_sequel: true };
+        let mut thinker = connection_among(2, router, lane, Handle::current());
+        let service = Arc::get_mut(&mut Arc::get_mut(&mut thinker).unwrap().service).unwrap();
+        let routes = service.routes.clone();
+        service.routes = Arc::new(move |head, rights| {
+            head.extensions.insert(LongPause);
+            routes(head, rights)
+        });
+        let (table, now) = (thinker.tables.intake.clone(), Instant::now());
+        let reviewer = table.take(Standing::Fresh, now).unwrap();
+        let (mut client, stream) = duplex(BUFFER_BYTES);
+        client.write_all(b"GET / HTTP/1.1\r\nhost: x\r\n\r\n").await.unwrap();
+        client.shutdown().await.unwrap();
+        thinker.serve(stream).await;
+
+        let _newcomer = table.take(Standing::Fresh, now).unwrap();
+        let is_evicted = |place: &Place| place.evicted().now_or_never().is_some();
+        assert_eq!([is_evicted(&thinker.meter.place()), is_evicted(&reviewer)], [true, false]);
     }
 
     #[tokio::test]

@@ -4,6 +4,7 @@ use std::{
     convert::Infallible,
     io,
     net::{self, IpAddr, SocketAddr},
+    os::fd::AsRawFd,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -218,6 +219,7 @@ impl Door {
                 }
             };
             self.accepted_in_a_row += 1;
+            self.tables.intake.note_file(socket.as_raw_fd(), now);
             let Some(Ok(address)) = address.map(SocketAddr::try_from) else { continue };
             let peer = address.ip().to_canonical();
             let origin = self.service.access.origin(peer);

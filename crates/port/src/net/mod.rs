@@ -33,7 +33,9 @@ mod waits;
 pub use access::Access;
 pub use access::Rights;
 pub use accounts::{Accounts, Cost, Origin};
-pub use connection::{InCredit, Lane, RequestBody, Route, Season, Sequel, Service, Shed};
+pub use connection::{
+    InCredit, Lane, LongPause, RequestBody, Route, Season, Sequel, Service, Shed,
+};
 pub use door::{Door, connection_limit};
 pub use handler::{Handler, Shortcut};
 pub use quota::{Permit, Quota};

@@ -3,21 +3,27 @@
 //! At the limit, a new connection evicts the one that has waited longest for its own client. An address of better
 //! standing gets a few seconds' grace in that comparison.
 //!
-//! A connection that rests between a member's requests holds no buffers of HTTP, and takes only part of a place.
+//! A connection that rests between a member's requests holds no buffers of HTTP, and takes only part of a place. It
+//! takes a whole file, so it also gives way when the process is short of those.
 
 use std::{
     collections::BTreeMap,
+    os::fd::RawFd,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::Notify;
 
-use super::{accounts::Standing, door::connection_limit};
+use super::accounts::Standing;
 
 /// So many resting connections share one place.
 const RESTING_PER_PLACE: usize = 4;
+/// They leave so many files free, or a third of all if that is less. That is for what opens files without passing this
+/// door: the port of other nodes, the board and the disk.
+const RESERVED_FILES: usize = 4096;
 /// An evicted connection holds its descriptor until its task has run. Beyond the limit, one in this many may be
 /// such connections.
 const LEAVING_SHARE: usize = 8;
@@ -29,8 +35,8 @@ const UNUSED: Duration = Duration::from_secs(30);
 
 pub(super) struct Table {
     capacity: usize,
-    /// However many of them rest, each connection takes a file.
-    most_open: usize,
+    /// Connections may rest while the process has fewer files than this.
+    files: usize,
     freed: Notify,
     places: Mutex<Places>,
 }
@@ -128,14 +134,26 @@ impl Places {
 
 impl Table {
     pub(super) fn new(capacity: usize) -> Arc<Self> {
-        // A third of the files is for the board and the disk, and `capacity` more for the rest of the port.
-        let files = (2 * connection_limit(usize::MAX, 3)).saturating_sub(capacity);
-        Self::with_files(capacity, files)
+        let limit = getrlimit(Resource::Nofile).current.and_then(|it| it.try_into().ok());
+        let limit = limit.unwrap_or(usize::MAX);
+        Self::with_files(capacity, limit - RESERVED_FILES.min(limit / 3))
     }
 
     fn with_files(capacity: usize, files: usize) -> Arc<Self> {
-        let most_open = files.max(capacity);
-        Arc::new(Self { capacity, most_open, freed: Notify::new(), places: Mutex::default() })
+        Arc::new(Self { capacity, files, freed: Notify::new(), places: Mutex::default() })
+    }
+
+    /// Notes that the door has opened `file`, and evicts a connection if those that rest have left too few.
+    ///
+    /// The kernel gives the lowest number that is free. So a high one shows that the process has that many files, whatever
+    /// it has them for.
+    pub(super) fn note_file(&self, file: RawFd, now: Instant) {
+        if usize::try_from(file).is_ok_and(|number| number >= self.files) {
+            let mut places = self.places.lock();
+            if places.resting > 0 {
+                places.evict_first(now);
+            }
+        }
     }
 
     /// Waits until enough evicted connections have closed.
@@ -148,14 +166,12 @@ impl Table {
     /// Whether a quarter of the places are free.
     pub(super) fn has_room_to_spare(&self) -> bool {
         let places = self.places.lock();
-        4 * places.taken_by(places.open) <= 3 * self.capacity
-            && 4 * places.open <= 3 * self.most_open
+        4 * places.taken_by(places.open) <= 3 * self.capacity && places.open <= self.files / 4 * 3
     }
 
     /// Whether it is too full, with so many more connections.
     fn overflows(&self, places: &Places, newcomers: usize) -> bool {
-        let staying = places.open - places.leaving + newcomers;
-        staying > self.most_open || places.taken_by(staying) > self.capacity
+        places.taken_by(places.open - places.leaving + newcomers) > self.capacity
     }
 
     fn has_many_leaving(&self, places: &Places) -> bool {
@@ -300,16 +316,25 @@ mod tests {
 
     #[test]
     fn four_resting_connections_share_a_place_as_far_as_there_are_files() {
-        for (files, kept) in [(1000, 37), (20, 20), (5, 10)] {
+        for (files, others_files, kept) in [(1000, 0, 37), (30, 0, 30), (30, 18, 12)] {
             let (table, now) = (Table::with_files(10, files), Instant::now());
             let mut taken = Vec::new();
             for _ in 0..200 {
+                table.note_file(others_files + taken.len() as RawFd, now);
                 taken.push(table.take(Standing::Fresh, now).unwrap());
                 taken.last().unwrap().rest();
                 taken.retain(|place| !is_evicted(place));
             }
-            assert!((kept - 3..=kept).contains(&taken.len()), "{} with {files}", taken.len());
+            assert_eq!(taken.len(), kept, "with {files} files");
         }
+    }
+
+    #[test]
+    fn a_shortage_of_files_evicts_nobody_while_none_rests() {
+        let (table, now) = (Table::with_files(10, 30), Instant::now());
+        let place = table.take(Standing::Fresh, now).unwrap();
+        table.note_file(30, now);
+        assert!(!is_evicted(&place));
     }
 
     #[test]

@@ -21,8 +21,8 @@ use parmix_core::closing::timers::PAUSE;
 use parmix_crypto::RoundId;
 use parmix_port::{
     net::{
-        Access, Accounts, Handler, InCredit, Lane, Origin, RequestBody, Rights, Route, Season,
-        Service, Shed, Spare, report_stalls,
+        Access, Accounts, Handler, InCredit, Lane, LongPause, Origin, RequestBody, Rights, Route,
+        Season, Service, Shed, Spare, report_stalls,
     },
     tls::Certificate,
 };
@@ -403,6 +403,7 @@ impl Site {
                 (Scope::Register, &Method::GET | &Method::HEAD, "/v1/opening") => {
                     // A page's first request waits for no news, and its ballot needs the same connection.
                     if parameters.any(|it| it.starts_with("nonce=")) {
+                        head.extensions.insert(LongPause);
                         route(Lane::Intake { has_sequel }, no_body)
                     } else {
                         route(Lane::Watching { has_sequel }, no_body)
