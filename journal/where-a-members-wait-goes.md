@@ -72,7 +72,7 @@ Shares of one full core, at 2,000 a second. A member costs about 0.5 ms. That ra
 | checking presences and ballots | 3% | 3% |
 
 Cryptography and the kernel come to about 0.2 ms, or 5,000 a second. The rest is flat, and we read it as cache misses on connections that have lain idle for seconds.
-The cache gained 4%, since the misses only moved. That does not pay for its unsafe code, so it is kept as [a patch](patches/port-thread-cache.patch).
+The cache gained 4%, since the misses only moved. That did not seem to pay for its unsafe code. It [has since been taken up](what-a-member-costs-the-port.md).
 
 ## Overload
 
