@@ -719,7 +719,7 @@ async fn members(folder: &Folder, node: &Membership, settings: &Settings) -> Res
          {by_disk} by its disk, and {by_link} by each 100 Mbit/s of its link. That is for one connection a member. \
          Where a chair can close the vote, a page takes {connections}: expect down to \
          1/{connections} of the figures for the cores and the link. \
-         In a later vote on one register, the link takes half as many. {floods}"
+         In a later vote on one register, the link takes two thirds as many. {floods}"
     );
     let advice = if disk < cores {
         "use an SSD"
