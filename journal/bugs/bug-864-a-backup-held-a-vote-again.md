@@ -31,7 +31,7 @@ We then noted, by reading, that a rerun might follow another round of the vote t
 
 We did not match votes by title and questions: a body may well ask the same again next year, and a node's refusal cannot be overruled. Nor did we take the override from `--new-register`, since a lost board needs it.
 
-**Cost.** One empty file for each round, one more address in the API, and one more question in `hand-over`. A round that was sealed and then given up is held again from a new folder. **Tests.** `bug_864_a_vote_gets_no_second_result_though_the_organiser_insists`, and `bug_864_a_folder_from_before_…`.
+**Cost.** One empty file for each round, one more address in the API, and one more question in `hand-over`. **Tests.** `bug_864_a_vote_gets_no_second_result_though_the_organiser_insists`, and `bug_864_a_folder_from_before_…`.
 
 **What is left.** The same questions in a new folder are a new vote, with a warning: a body may ask again. So is a copy from before the proposal of a vote that release 0.6.0 has named. A backup that is proposed with `--new-register` after a second change of all bodies meets no node that held it.
 

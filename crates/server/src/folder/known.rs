@@ -29,7 +29,7 @@ use super::{
     Folder, RegisterFolder, RoundFolder, RoundState,
     error::{At, FolderError},
     files::{read_if_there, unless_missing, write, write_json},
-    item::{CHANGES, KEY_RETIRED, KNOWN, PAST_REGISTER, RECORDED},
+    item::{CHANGES, KEY_RETIRED, KNOWN, PAST_REGISTER, RECORDED, SEALED},
 };
 
 const GIVEN_UP: &str = "given-up";
@@ -284,10 +284,21 @@ impl RoundFolder {
         Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
     }
 
-    /// Whether it is given up, or the node has learnt of its end by another way than its board.
+    fn is_given_up(&self) -> Result<bool, FolderError> {
+        Ok(self.given_up()?.is_some_and(|notice| notice.is_fresh(unix_ms())))
+    }
+
+    /// Whether the node has learnt of its end, perhaps by another way than its board.
+    fn has_ended(&self) -> Result<bool, FolderError> {
+        Ok(self.try_has(KEY_RETIRED)? || self.try_has(RECORDED)?)
+    }
+
     fn needs_no_board(&self) -> Result<bool, FolderError> {
-        Ok(self.given_up()?.is_some_and(|notice| notice.is_fresh(unix_ms()))
-            || self.try_has(KEY_RETIRED)?
-            || self.try_has(RECORDED)?)
+        Ok(self.is_given_up()? || self.has_ended()?)
+    }
+
+    /// Whether it has a result, or is sealed and a majority has not given it up.
+    pub(super) fn is_held(&self) -> Result<bool, FolderError> {
+        Ok(self.try_has(SEALED)? && (self.has_ended()? || !self.is_given_up()?))
     }
 }

@@ -23,7 +23,7 @@ use super::{
     Folder, RegisterFolder,
     error::{At, FolderError},
     files::{Lock, read_if_there, unless_missing, write},
-    item::{CHANGES, PAST_REGISTER, SEALED},
+    item::{CHANGES, PAST_REGISTER},
 };
 
 impl Folder {
@@ -245,7 +245,7 @@ impl Folder {
         Ok(votes)
     }
 
-    /// A round of `vote` that this node has seen sealed, on another register than `besides`. It takes no board.
+    /// A round of `vote` that this node has seen held, on another register than `besides`. It takes no board.
     pub fn held_elsewhere(
         &self,
         vote: Digest,
@@ -254,7 +254,7 @@ impl Folder {
         for round in self.rounds()? {
             let place = round.read_proposal()?.and_then(|proposal| proposal.terms.on);
             if place.is_some_and(|on| on.vote == vote && on.register != besides)
-                && round.try_has(SEALED)?
+                && round.is_held()?
             {
                 return Ok(Some(round.digest()));
             }
