@@ -150,8 +150,7 @@ impl Mixer {
         let elapsed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.polled_ms, now_ms));
         let mut plan = Plan { early_outputs: std::mem::take(&mut self.untold), ..Plan::default() };
         self.throughput.pass_time(elapsed_ms);
-        // On a thin link the cores are not the limit, and a seat that moves costs a download.
-        plan.work_rate = self.throughput.rate().filter(|_| contact.thin_link_rate.is_none());
+        plan.work_rate = self.work_rate(progress, contact);
         let can_work = contact.in_step && contact.present.len() >= progress.round().threshold();
         let is_working = can_work && progress.ending().is_none();
         if is_working {

@@ -6,7 +6,9 @@
 //! for one seat, on the board, and all nodes then [exchange the two](super::routes) in that batch's route.
 //!
 //! A server gives away only its own work, so a liar can take none. It can attract work by claiming a high rate, as far as by
-//! stating a high speed, and only from a server that is behind an honest one. See `journal/handing-over-seats.md`.
+//! stating a high speed, and only from a server that is behind an honest one. The exception is a server whose speed missed the
+//! seal. It was given no seats, so it may take them from anyone, up to what a stated speed would have brought it. See
+//! `journal/handing-over-seats.md`.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -66,7 +68,7 @@ impl Scheduler {
         heirs.sort_by(|one, other| one.0.total_cmp(&other.0));
         // Of the first T + 1, one is honest. Those that are not sound count among the T.
         let &(honest_end, _) = heirs.get(liars.saturating_sub(servers - heirs.len()))?;
-        let own_end = ends(me);
+        let (own_end, stated) = (ends(me), Speeds::of(progress));
 
         let mut own = Vec::new();
         for seats in all.iter().filter(|it| may_move(progress, mix, it.next) && is_free(it.next)) {
@@ -81,7 +83,8 @@ impl Scheduler {
             let shuffle = (PERMUTE + PROVE) * work_unit(mix, next.batch());
             let margin = (MARGIN * work.max(shuffle)) as f64;
             for &(end, heir) in heirs.iter().filter(|it| !seated.contains_key(&it.1)) {
-                let with_margin = end.max(honest_end) + margin / rates.get(heir);
+                let end = if stated.is_left_out(heir) { end } else { end.max(honest_end) };
+                let with_margin = end + margin / rates.get(heir);
                 // On a much slower server the batch would be the last, however little else that server has to do.
                 let is_quick = rates.get(heir) >= LEAST_RATE * rates.get(me);
                 if is_quick

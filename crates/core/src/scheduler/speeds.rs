@@ -49,6 +49,11 @@ impl Speeds {
         self.0.get(server.index()).copied().unwrap_or(1.0)
     }
 
+    /// Whether the routes give `server` no seat, since it has stated no speed.
+    pub(super) fn is_left_out(&self, server: ServerId) -> bool {
+        self.get(server) <= NO_SPEED
+    }
+
     pub(super) fn are_equal(&self) -> bool {
         self.0.iter().all(|&speed| speed == 1.0)
     }

@@ -240,7 +240,9 @@ impl Mixing {
         let mut trials = 0..TRIALS;
         loop {
             let progress = self.ledger.snapshot().progress;
-            if progress.stage() > Stage::Intake {
+            // A server that starts after the seal still needs to know its speed.
+            let is_measured = trials.start > 0 || !progress.stage().is_busy();
+            if progress.stage() > Stage::Intake && is_measured {
                 return Ok(());
             }
             let batches = manifest.batches_for(progress.inputs(), 0, manifest.batches);

@@ -5,7 +5,7 @@ use parmix_lab::{lies::Name, workload::Disk};
 use super::publish_all;
 use crate::{
     model::Report,
-    scenario::{Cue, Harm, Links, Restart, Scenario, Strike},
+    scenario::{CLOSE_MS, CUTOFF_MS, Cue, Harm, Links, Restart, Scenario, Strike},
 };
 
 const HANDED_OVER: &str = "seat handed over";
@@ -44,6 +44,18 @@ fn servers_that_are_slower_than_they_said_do_not_set_the_pace_and_nothing_is_don
     for report in &reports {
         assert_eq!((report.wasted(), report.shared, report.combined), (0, 144, 36));
     }
+}
+
+#[test]
+fn a_server_that_comes_back_too_late_to_state_its_speed_is_given_seats() {
+    let kill =
+        Strike::for_good(4, Cue::Start, CLOSE_MS - 1000, Harm::Kill(Restart::with(Disk::Kept)));
+    let away = kill.lasting(CUTOFF_MS - CLOSE_MS + 1000);
+    let reports = publish_all(&[round(0, &[], 100).with_strikes([away])]);
+    show(&reports);
+    let shuffles = reports[0].authors.values().filter(|&&author| author == 4).count();
+    assert!(shuffles >= 16, "{shuffles} shuffles, where an even share is 32");
+    assert_eq!(reports[0].wasted(), 0);
 }
 
 #[test]
