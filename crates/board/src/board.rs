@@ -55,7 +55,7 @@ pub fn init_journal(journal_dir: &Path) -> Result<(), Error> {
 pub fn has_journal(journal_dir: &Path) -> Result<bool, Error> {
     let path = mark_path(journal_dir);
     let is_there = path.try_exists().map_err(Error::disk(&path))?;
-    Ok(is_there && Mark(Box::new(OsFile::open(&path)?)).bound()?.is_some())
+    Ok(is_there && Mark(Box::new(OsFile::open_to_read(&path)?)).bound()?.is_some())
 }
 
 /// As [`has_journal`], and no vote that the node has synced is missing from it. Ask only while the board does not run.
