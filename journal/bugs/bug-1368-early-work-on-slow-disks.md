@@ -1,15 +1,17 @@
 # Bug 1368: early work on slow disks
 
-2027-01-10. In force. Open.
+2027-01-10. In force. Fixed.
 
 **Who found it.** A tester of 2.4 million ballots on separate machines.
 
-**How it shows.** On slow disks, the early mixing of a large vote delays receipts past a second.
+**How it showed.** At 8,000 ballots a second, on disks of 500 operations and 60 MiB a second, receipts had a p99 of 0.55 s. From the early seal on it was up to 1.4 s.
 
-With 500 operations a second, p99 rose from 0.65 to 1.4 s.
+**Cause.** Each receipt waits for several syncs of the board, and those queued behind large writes. A checkpoint synced 30 MB of inputs at once, and the early work synced its blobs as fast as they came.
 
-**Cause.** We guess that blobs and the board compete for the disk.
+**Fix.** While a round takes ballots, large writes reach the disk a piece at a time, and back off when a piece stalls. The board also needs fewer operations. [The design](../large-writes-at-a-pace.md) has the figures.
 
-**Left to try.** Let early work yield the disk to intake.
+**What it costs.** On such a disk the early work takes longer, and what is left of it falls after the cutoff.
 
-**No test shows it.** It was seen once, and only a benchmark can show it.
+**Which test shows it.** `tests/cases/operators/bug_1368_no_large_write_reaches_the_disk_at_once_during_a_vote.py` counts the bytes that each call sends to the disk.
+
+**What is left.** After the seal, the mix is still bound by such a disk's operations.

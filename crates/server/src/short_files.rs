@@ -15,6 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use parmix_crypto::Digest;
 use parmix_store::sync_file_system;
 use parmix_system::{
+    bulk,
     durable::{remove_durably, sync_parent, write_durably},
     patiently,
 };
@@ -68,9 +69,7 @@ impl ShortFiles {
         let uses_log = are_short && !files.is_empty() && self.are_many();
         self.short_ones.fetch_add(if are_short { files.len() } else { 0 }, SeqCst);
         if !uses_log {
-            return files
-                .iter()
-                .try_for_each(|(name, bytes)| write_durably(&self.dir.join(name), bytes));
+            return bulk::write_files(&self.dir, files);
         }
         loop {
             if let Some(log) = self.log.read().as_ref().filter(|log| log.has_room()) {

@@ -55,6 +55,11 @@ impl HintFile {
         *state = State { bytes_to_leave: state.bytes_to_leave, ..State::default() };
     }
 
+    /// The file, if there are hints.
+    pub fn file(&self) -> Option<Arc<File>> {
+        self.state.lock().file.clone()
+    }
+
     /// The file, and where in it these bytes of a blob's hints are.
     fn locate(&self, blob: Digest, offset: usize, len: usize) -> Option<(Arc<File>, u64)> {
         let state = self.state.lock();

@@ -141,7 +141,16 @@ impl DiskInputs {
 
     /// Makes the files of every earlier inventory outlast a power cut.
     pub fn sync(&self) -> io::Result<()> {
-        self.files().try_for_each(|(_, pages)| pages.sync())
+        self.files().try_for_each(|(_, pages)| pages.file().sync_data())
+    }
+
+    /// Shows each file that it writes to, those that are never synced too.
+    pub fn each_file(&self, mut visit: impl FnMut(&File)) {
+        self.files().for_each(|(_, pages)| visit(pages.file()));
+        for track in &self.tracks {
+            let copies = track.sorted.lock().clone();
+            copies.iter().filter_map(|(_, copy)| copy.file()).for_each(&mut visit);
+        }
     }
 
     /// Adds to the owner's notes.

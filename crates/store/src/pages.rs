@@ -116,8 +116,8 @@ impl Pages {
         self.content.lock().clone()
     }
 
-    pub fn sync(&self) -> io::Result<()> {
-        self.file.file.sync_data()
+    pub fn file(&self) -> &File {
+        &self.file.file
     }
 
     /// Raises the alarm for records that have passed their check, and are wrong all the same.

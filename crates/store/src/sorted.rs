@@ -3,7 +3,7 @@
 //! A batch has rows on nearly every page of its track's file. With many batches, reading all of that for each would cost
 //! more than mixing them.
 
-use std::sync::Arc;
+use std::{fs::File, sync::Arc};
 
 use parmix_protocol::store::StoreError;
 
@@ -43,6 +43,11 @@ impl Sorted {
             copy.map_or(Ok(()), |copy| copy.append(row))
         })?;
         Ok(Self(copies))
+    }
+
+    /// The one file that all batches share.
+    pub fn file(&self) -> Option<&File> {
+        self.0.first().map(Pages::file)
     }
 
     pub fn count(&self) -> usize {

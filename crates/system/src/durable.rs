@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use tempfile::NamedTempFile;
@@ -91,9 +91,18 @@ impl Draft {
 
     /// Replaces the file at `path`. When this returns, the new content is on the disk.
     pub fn persist(self, path: &Path) -> io::Result<()> {
-        self.file().sync_all()?;
-        self.0.persist(path)?;
-        sync_parent(path)
+        Self::persist_together(vec![(self, path.into())])
+    }
+
+    /// The same for drafts of one folder, which is synced only once.
+    pub(crate) fn persist_together(drafts: Vec<(Self, PathBuf)>) -> io::Result<()> {
+        drafts.iter().try_for_each(|(draft, _)| draft.file().sync_all())?;
+        let mut last = None;
+        for (draft, path) in drafts {
+            draft.0.persist(&path)?;
+            last = Some(path);
+        }
+        last.map_or(Ok(()), |path| sync_parent(&path))
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a node and the organiser's programs both ask of the operating system. Nothing here knows of a vote.
 
 mod address;
+pub mod bulk;
 pub mod durable;
 mod gzip;
 mod listen;

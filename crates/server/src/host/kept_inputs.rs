@@ -18,7 +18,10 @@ use parmix_protocol::{
 };
 use parmix_store::{Alarm, DiskInputs, Inventory};
 
-use super::checkpoint::{read_checked, write_checked};
+use super::{
+    checkpoint::{read_checked, write_checked},
+    write_behind::write_back,
+};
 
 /// Replaying a section costs about as much as replaying so many inputs.
 const INPUTS_PER_SECTION: u64 = 16;
@@ -131,6 +134,7 @@ impl KeptInputs {
 
 impl RoundCheckpoint {
     pub(super) fn save(&self) -> io::Result<()> {
+        write_back(&self.store);
         self.store.sync()?;
         write_checked(&self.path, &self.content)
     }

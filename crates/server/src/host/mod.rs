@@ -21,6 +21,7 @@ mod runner;
 mod supervisor;
 mod upgrade;
 mod wiring;
+mod write_behind;
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 

@@ -61,6 +61,7 @@ impl RunningRound {
         }
         tasks.spawn(node.clone().gather_signatures());
         tasks.spawn(watch_store(followed.inputs.alarm.clone()));
+        tasks.spawn(super::write_behind::while_voting(followed.clone()));
         tasks.spawn(retry_unreadable(node.clone()));
         tasks.spawn(node.clone().log_trouble());
         tasks.spawn(until_let_go(node.clone(), node.fetcher.clone().run()));
