@@ -46,6 +46,7 @@ If it is later than the (T+1)th by three times a seat's work, it names an heir f
 - **It is on the board,** since in gossip a liar could name an heir to all but that heir, who would then time out.
 - **The giver decides.** A taker could take an honest server's work and sit on it. A handover by a server with no seat, or a second one of the same seat, is ignored.
 - **The giver has not begun its shuffle,** and starts nothing for that batch until the board has answered. So nothing is made twice.
+- **A server whose speed missed the seal** may take seats from anyone, at the rate that it expects: see [bug 1367](bugs/bug-1367-a-restarted-server-does-not-mix.md).
 - **A thin link publishes no rate,** and neither gives nor takes. Those servers already send at two thirds of their links.
 - Stated speeds stay: a meeting has nothing to measure, and servers of 8 cores and 1 would move most seats. Demotions stay for liars. So this replaces nothing, which we had hoped for.
 

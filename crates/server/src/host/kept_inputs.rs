@@ -17,11 +17,9 @@ use parmix_protocol::{
     Bookmark, Entry, Progress, Round, State, chain::Block, milestone, store::StoreError,
 };
 use parmix_store::{Alarm, DiskInputs, Inventory};
+use parmix_system::bulk;
 
-use super::{
-    checkpoint::{read_checked, write_checked},
-    write_behind::write_back,
-};
+use super::checkpoint::{read_checked, write_checked};
 
 /// Replaying a section costs about as much as replaying so many inputs.
 const INPUTS_PER_SECTION: u64 = 16;
@@ -138,6 +136,11 @@ impl RoundCheckpoint {
         self.store.sync()?;
         write_checked(&self.path, &self.content)
     }
+}
+
+/// Hands the inputs to the disk at the pace of bulk. A write that fails here is found when its page is read, by the page's checksum.
+pub(super) fn write_back(inputs: &DiskInputs) {
+    inputs.each_file(|file| drop(bulk::write_back(file)));
 }
 
 fn replay_cost(sections: u64, progress: &Progress) -> u64 {

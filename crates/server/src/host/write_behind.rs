@@ -3,11 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use parmix_protocol::Stage;
-use parmix_store::DiskInputs;
 use parmix_system::bulk::{self, Urgent};
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::followed::Followed;
+use super::{followed::Followed, kept_inputs::write_back};
 use crate::Error;
 
 /// Well within the half minute after which Linux would write all of a file's dirty pages at once.
@@ -34,9 +33,4 @@ pub(super) async fn while_voting(round: Arc<Followed>) -> Result<(), Error> {
         _ = snapshots.wait_for(|now| now.progress.stage() > Stage::Intake) => Ok(()),
         failed = passes => failed,
     }
-}
-
-/// A write that fails here is found when its page is read, by the page's checksum.
-pub(super) fn write_back(inputs: &DiskInputs) {
-    inputs.each_file(|file| drop(bulk::write_back(file)));
 }
