@@ -23,3 +23,5 @@
 **What the board shows.** How many addresses a write has changed, up to 16. The mask comes from the issuer's seed, so a second issuer cannot read the notes, and nobody can after the last `parmix forget`.
 
 **Across a change of bodies** the desk reads the boards of the line backwards, until it meets a token that it knows. An old board with fewer than M − T answering servers counts as unknown, though the notes of those that do answer still hold their members' codes back.
+
+**What a tester then found** (bugs 1721 to 1726). We had let a list's row end a hold for good, if it matched the note or a person had picked it out. Each of those sent a code astray, since nothing shows whether a list is older or newer than the lost write. The rule is now plainer: a hold lasts until an amendment or a merge, and rests only while the row has the noted address.

@@ -6,7 +6,7 @@
 
 **Cause.** The change was only on the lost disk, and the board's token did not say whose row it had changed. The first fix held every code back until any import was confirmed, so a yes to an old list still sent that code astray.
 
-**Fix.** Each token is now [a note that only the desk can read](../notes-of-writes.md). It names the member and a hash of the new address. That member gets no code until the row has that address, or a person gives one. Nobody else is held back. No signed format has changed.
+**Fix.** Each token is now [a note that only the desk can read](../notes-of-writes.md). It names the member and a hash of the new address. That member gets no code while the row has another address, until a person gives one. Nobody else is held back. No signed format has changed.
 
 **Cost.** One more sync of the store for each write that changes an address, and a block of the board for each address, up to 16. Nodes keep 16 bytes of memory for each serial.
 

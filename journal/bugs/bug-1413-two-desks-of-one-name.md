@@ -10,6 +10,8 @@
 
 A random part in each copy's name was the other way. It would end the guarantee that a desk gets the same answer from any folder, and a member whose desk had died after the mark would get no paper at all.
 
+The first form looked only for a try in the same round, and refused a desk its own mark in a rerun. A test of the guides showed that.
+
 **Cost.** A repeated mark reads the log.
 
 **Tests.** The case `bug_1413_*`.

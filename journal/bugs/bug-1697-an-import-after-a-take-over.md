@@ -6,7 +6,7 @@
 
 **Cause.** For such a row any news in any cell had the list's whole row filed, past the three-way rule.
 
-**Fix.** The row is merged like any other. The doubt ends only when the list's name for it changes, or by `import --list`. The whole row is taken only for quite another name.
+**Fix.** The row is merged like any other. The doubt ends only by `import --list`, or when the list brings quite another name, whose whole row is then taken.
 
 **Cost.** A member whose mistaken revocation was undone by a lost copy needs `import --list`.
 

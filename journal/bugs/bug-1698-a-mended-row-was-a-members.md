@@ -6,7 +6,7 @@
 
 **Cause.** Only a new addition was compared with the rows on file.
 
-**Fix.** `add --list`, `amend` and `import` all refuse to change a late member's row to one that newly looks like another member's, by one function.
+**Fix.** One function finds a late member's row that newly looks like another member's. `add --list` refuses it. `amend` and `import` first did too, which was [bug 1729](bug-1729-a-late-members-move-was-dropped.md), and now make it a conflict.
 
 **Cost.** Amending a late member now reads the whole store once.
 

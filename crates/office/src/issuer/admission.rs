@@ -18,7 +18,7 @@ use super::{
     store::{Filed, Fitted, Kind, Pending},
     which::Which,
 };
-use crate::{Folder, names::normalised};
+use crate::Folder;
 
 /// One member's part of an order.
 pub(super) struct Item {
@@ -455,7 +455,7 @@ async fn refuse_lookalikes(
             Some(other) if other.has_alike_id => {
                 item.refuse(Refusal::OtherSpelling(other.id.clone()))
             }
-            Some(other) => item.refuse(Refusal::SameAsRow(in_one_line(&other.record))),
+            Some(other) => item.refuse(Refusal::SameAsRow(lookalikes::in_one_line(&other.record))),
             None if is_newcomer && likeness.is_unusual && !is_id_checked => {
                 item.refuse(Refusal::UnusualId)
             }
@@ -465,9 +465,4 @@ async fn refuse_lookalikes(
         is_admitted.insert(at, item.outcome.is_none());
     }
     Ok(())
-}
-
-pub(super) fn in_one_line(record: &Record) -> String {
-    let cells = record.cells.iter().filter(|cell| !normalised(cell).is_empty());
-    printable(&Vec::from_iter(cells.map(|cell| cell.replace('\n', ", "))).join(", "))
 }

@@ -1,11 +1,18 @@
 //! When two cells may be one person's, though they differ. That is a reason to refuse a second vote or to ask a person, and
 //! never one to keep or take a cell.
 
-use super::{record::words_of, spelling};
+use std::collections::BTreeSet;
+
+use super::spelling;
 use crate::{
     names::{are_a_slip_apart, same, skeleton},
     table::is_blank,
 };
+
+/// The words of a name, whatever their order, accents and punctuation.
+pub fn words_of(name: &str) -> BTreeSet<String> {
+    name.split([' ', ',', '\u{a0}']).map(skeleton).filter(|word| !word.is_empty()).collect()
+}
 
 /// Whether two names differ only in their order, by a slip, or by a middle name.
 pub fn are_one_name(one: &str, other: &str) -> bool {

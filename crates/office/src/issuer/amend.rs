@@ -72,10 +72,8 @@ impl Amendment<'_> {
                 let (codes, change) = (Codes::on_file(counter)?, [(Some(&before), &filed.record)]);
                 let twins = lookalikes::new_twins((counter, &codes), store.columns(), &change)?;
                 if let Some(other) = twins.iter().flatten().find(|_| codes.has_vote(&id)) {
-                    bail!(
-                        "nothing was changed, since with that row {}",
-                        lookalikes::why_not_taken(other)
-                    );
+                    filed.record.dispute(store.columns(), &before);
+                    folder.say(lookalikes::why_disputed(self.id, other));
                 }
             }
         }
@@ -85,9 +83,14 @@ impl Amendment<'_> {
             Entry::new(counter.desk().key(), &self.authors, Act::Address, Step::Begun, &subject)?;
         log::append(folder, std::slice::from_ref(&begun))?;
         // An address that is given counts though it is the one on file, which a lost write may have replaced.
+        // Only a whole one takes the place of one that is lost.
+        let (lost, own) = (counter.lost_addresses()?, Some(normalised(self.id)));
         let is_given = |channel: &Channel| {
             let columns = channel.columns(store.columns());
-            !is_filed && given.iter().any(|(column, _)| columns.contains(column))
+            let has = |column: &usize| given.iter().any(|(own, _)| own == column);
+            let is_whole = columns.iter().all(|it| has(it) || filed.record.cell(*it).is_empty());
+            let is_lost = lost.contains(&(own.clone(), channel.name()));
+            !is_filed && columns.iter().any(has) && (is_whole || !is_lost)
         };
         let channels = Channel::BOTH.into_iter().filter(is_given);
         let notes = Vec::from_iter(channels.map(|it| note_of(store.columns(), &filed.record, it)));

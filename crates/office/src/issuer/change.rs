@@ -393,7 +393,14 @@ async fn judge(
             admission::place(counter, &fitted, items)?;
             admission::admit(counter, (&fitted, destination, order.is_ticket), items, edit).await?;
         }
-        Change::Reissue => admission::withhold(counter, items)?,
+        Change::Reissue => {
+            admission::withhold(counter, items)?;
+            // A code that may have been seen must still be voidable.
+            if store.has_lost_writes()? {
+                let why = super::import::LOST_WRITES;
+                counter.plan.folder.say(format!("Warning: send no new code yet, since {why}."));
+            }
+        }
         Change::Revoke { to: None } => require_allowance(counter, items, revocations_left),
         Change::Move(_) | Change::Revoke { .. } => {
             admission::withhold(counter, items)?;

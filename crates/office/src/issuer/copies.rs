@@ -8,7 +8,6 @@ use parmix_mail::Outbox;
 use serde::Serialize;
 
 use super::{
-    admission::in_one_line,
     codes::Codes,
     comparison::{self, Compared, Packed},
     desk::Counter,
@@ -110,6 +109,7 @@ fn take_store(counter: &Counter, theirs: &Store, other: &Folder) -> Result<Merge
         let lost_here = lost_here.into_iter().filter(|loss| !held_there.contains(&loss.token));
         let only_there = lost_there.iter().filter(|loss| !known.contains(&loss.token)).cloned();
         let losses = Vec::from_iter(lost_here.chain(only_there));
+        tables.set_losses(losses)?;
         missed.iter().try_for_each(|token| tables.adopt_token(token))?;
         knowledge.theirs.iter().chain([&edit]).try_for_each(|edit| tables.hold(*edit))?;
         tables.note_signed(&signed)?;
@@ -123,7 +123,6 @@ fn take_store(counter: &Counter, theirs: &Store, other: &Folder) -> Result<Merge
             tables.set_headings(&fitted.headings)?;
             tables.put_all(records)?;
         }
-        tables.set_losses(losses)?;
         if missed.is_empty() { Ok(Vec::new()) } else { tables.drop_all_unfinished() }
     })?;
     warnings.into_iter().for_each(|warning| counter.plan.folder.say(warning));
@@ -245,7 +244,7 @@ impl Merged {
             if let Some(other) = twin {
                 let why = format!(
                     "may be the same person as {}. If so, revoke one of them",
-                    in_one_line(&other.record)
+                    lookalikes::in_one_line(&other.record)
                 );
                 self.lookalikes.push(PassedOver { id: id_of(record), why });
             }

@@ -18,7 +18,7 @@ use parmix_system::unix_ms;
 use tokio::time::{Instant, sleep};
 
 pub use super::desk_list::Effect;
-use super::{desk_list, list::List, map::Map, paper, store::Store, which::Which};
+use super::{desk_list, list::List, map::Map, store::Store, which::Which};
 use crate::{
     Folder, Refusal,
     board::{Board, Said},
@@ -325,7 +325,7 @@ impl Counter {
                 }
                 Step::Send(change) => {
                     if is_for_paper {
-                        let uncast = paper::uncast_proxies(round()?, change.body.member).await;
+                        let uncast = uncast_proxies(round()?, change.body.member).await;
                         if let Some(refusal) = uncast.map_err(unknown)? {
                             return Err(Setback::Refused(refusal));
                         }
@@ -358,6 +358,29 @@ impl Counter {
             }
         }
     }
+}
+
+/// A mark voids a code for the proxies that it holds too. So a holder gets no paper while one of those can still be cast.
+async fn uncast_proxies(
+    client: &Client,
+    holder: MemberId,
+) -> Result<Option<parmix_desk::Refusal>, Error> {
+    let mut uncast = Vec::new();
+    for member in client.round().held_by(holder) {
+        if let InRound::Unused { halves, .. } = in_round(client.look_up(member).await?)
+            && !halves.iter().any(|half| half.paper)
+            && !halves.iter().all(|half| half.revoked)
+        {
+            uncast.push(member.to_string());
+        }
+    }
+    Ok((!uncast.is_empty()).then(|| {
+        parmix_desk::Refusal::Withheld(format!(
+            "they hold the proxy of voter number {}, and could not cast it once they are marked for paper. Ask again when \
+             they have cast it, or that member has voted",
+            uncast.join(", ")
+        ))
+    }))
 }
 
 /// Whether parmix 0.3.0 proposed this folder's round, which then has no register.

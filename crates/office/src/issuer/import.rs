@@ -15,10 +15,10 @@ use super::{
     lookalikes,
     map::Map,
     members,
-    note::{self, Channel, Hash, Note, Token},
+    note::{self, Hash, Note, Token},
     post,
     record::{Columns, Doubt, Edit, Given, Record},
-    store::{self, Encoded, Filed, Fitted, Loss, Store, Tables, note_of},
+    store::{self, Encoded, Filed, Fitted, Loss, Store, Tables},
 };
 use crate::{
     Refusal,
@@ -94,8 +94,6 @@ struct Work {
     file: Hash,
     /// The tokens of the lost writes that it stands in for.
     made_up: Vec<Token>,
-    /// The addresses that it changes by rows that a person has picked out, while some are lost.
-    picked: Option<Vec<Note>>,
 }
 
 #[derive(Serialize)]
@@ -142,7 +140,6 @@ impl Import {
         let compared = match list {
             Some(path) => {
                 import.work.file = note::hash(&plan.folder.read(path)?);
-                import.work.picked = (!losses.is_empty()).then(Vec::new);
                 let source = members::source(&plan.folder, path, None);
                 let list = List::read(&plan.folder, source, &plan.id_column, Some(map))?;
                 address::require_as_shown(plan, list.table())?;
@@ -172,6 +169,19 @@ impl Import {
             let typed = before.record.cell(fitted.columns.id);
             let is_new = before.position.is_none() || before.record.is_unconfirmed();
             let (mut after, has_vote) = (before.clone(), !is_new || codes.has_vote(id));
+            let has_no_row =
+                before.position.is_none() || before.record.doubt == Some(Doubt::NotAddedHere);
+            if has_vote
+                && has_no_row
+                && list.is_none()
+                && !map.has(id)
+                && codes.has_had_other_slot(id)
+            {
+                let why = "another copy of the desk may have given this id to two people in turn. If this row is its \
+                           present holder's, file it with `parmix issuer import --list`";
+                import.passed_over.add(|| PassedOver { id: typed.to_owned(), why: why.into() });
+                return Ok(());
+            }
             match before.position {
                 _ if !has_vote => import.without_vote.add(|| typed.to_owned()),
                 Some(_) => merge(&mut after.record, &fitted.columns, &given, edit),
@@ -271,10 +281,6 @@ impl Import {
         {
             self.changed.add(|| Difference::of(fitted, before, column, after.cell(column)));
         }
-        if let Some(picked) = &mut self.work.picked {
-            let changed = Channel::BOTH.into_iter().filter(|it| it.differs(columns, before, after));
-            picked.extend(changed.map(|channel| note_of(columns, after, channel)));
-        }
         for (column, cell) in &conflicts {
             self.conflicts.add(|| Difference::of(fitted, after, *column, cell));
         }
@@ -327,6 +333,13 @@ impl Import {
         for ((before, after, given), twin) in late.iter().zip(twins) {
             match twin {
                 None => self.note(fitted, (before, after), given, edit)?,
+                // The row on file has been replaced, so no code may go there either.
+                Some(other) if before.position.is_some() && !before.record.is_unconfirmed() => {
+                    let (mut after, id) = (after.clone(), after.record.cell(fitted.columns.id));
+                    after.record.dispute(&fitted.columns, &before.record);
+                    counter.plan.folder.say(lookalikes::why_disputed(id, &other));
+                    self.note(fitted, (before, &after), given, edit)?;
+                }
                 Some(other) => self.passed_over.add(|| PassedOver {
                     id: after.record.cell(fitted.columns.id).to_owned(),
                     why: lookalikes::why_not_taken(&other),
@@ -366,14 +379,13 @@ impl Import {
     }
 
     fn write(&self, counter: &Counter, tables: &Tables<'_>) -> Result<()> {
-        let Work { records, edits, headings, digest, file, made_up, picked, .. } = &self.work;
+        let Work { records, edits, headings, digest, file, made_up, .. } = &self.work;
         if self.has_changes() {
             let columns = Columns::of(&counter.plan, headings, counter.store()?.columns().id);
             let notes = tables.notes_of(&columns, records, Note::List(*file))?;
             tables.begin_write(counter.desk().issuer(), &notes)?;
         }
         tables.end_losses(|loss| made_up.contains(&loss.token))?;
-        picked.iter().try_for_each(|notes| tables.settle_losses(notes))?;
         if !self.headings.is_empty() {
             ensure!(
                 tables.has_same_headings()?,

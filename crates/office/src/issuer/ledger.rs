@@ -239,11 +239,18 @@ impl Counter {
         let unknown = (!is_whole).then(|| Note::Unknown.token(issuer)).transpose()?;
         let warnings = store.write(|tables| {
             let mut losses = tables.losses()?;
+            // A store that has just been made anew from the list may have the newest one, which then shows no news.
+            let is_made_anew =
+                tables.fact::<RegisterId>("register")?.is_none() && tables.last_write()?.is_some();
             // A token that a board does not list counts too, or this copy would stay stale.
             let last = (!is_whole && on_board.number > 0).then_some(on_board.token);
             for token in unknown.into_iter().chain(missed.iter().copied()).chain(last) {
                 tables.adopt_token(&token)?;
-                losses.push(Loss { token, note: Note::of(token, issuer), id: None });
+                let note = match Note::of(token, issuer) {
+                    Note::List(_) if is_made_anew => Note::Unknown,
+                    note => note,
+                };
+                losses.push(Loss { token, note, id: None, is_made_up: false });
             }
             tables.set_losses(losses)?;
             tables.note_succeeded(self.register.register().id())?;

@@ -3,11 +3,11 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
+use parmix_client::printable;
 use parmix_protocol::Action;
 use rayon::prelude::*;
 
 use super::{
-    admission::in_one_line,
     alike::{are_one_name, is_respelt},
     codes::Codes,
     desk::Counter,
@@ -289,6 +289,15 @@ pub(super) fn new_twins(
     Ok(twins)
 }
 
+/// What to say when a change to the row of the late member `id` waits for a person, since it looks like the `other` member's.
+pub(super) fn why_disputed(id: &str, other: &Other) -> String {
+    format!(
+        "Warning: with this change {id:?} may be the same person as {}. If so, revoke one of them. If they are two people, \
+         confirm the change with `parmix issuer amend`.",
+        in_one_line(&other.record)
+    )
+}
+
 /// Why a late member's row is not changed to one that looks like the `other` member's.
 pub(super) fn why_not_taken(other: &Other) -> String {
     format!(
@@ -296,6 +305,11 @@ pub(super) fn why_not_taken(other: &Other) -> String {
          --other-person",
         in_one_line(&other.record)
     )
+}
+
+pub(super) fn in_one_line(record: &Record) -> String {
+    let cells = record.cells.iter().filter(|cell| !normalised(cell).is_empty());
+    printable(&Vec::from_iter(cells.map(|cell| cell.replace('\n', ", "))).join(", "))
 }
 
 /// An id's own marks, or those that it would have in `another_spelling`.

@@ -10,14 +10,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use parmix_client::{Client, Error};
-use parmix_crypto::{Digest, MemberId};
-use parmix_desk::{Ask, InRound, Refusal};
+use parmix_crypto::Digest;
+use parmix_desk::{Ask, Refusal};
 use parmix_protocol::Stub;
 
 use super::{
     admission::Item,
-    desk::{Counter, Setback, in_round},
+    desk::{Counter, Setback},
 };
 use crate::{
     log::{Entry, Log, Step},
@@ -77,15 +76,17 @@ pub(super) fn refuse_others_marks(
         return Ok(());
     }
     let (log, mut tries) = (Log::of_folder(&counter.plan.folder)?, HashMap::<_, u32>::new());
-    let names = HashSet::<_>::from_iter(ends.iter().map(|end| end.change.clone()));
-    for entry in
-        log.entries.iter().filter(|it| it.step == Step::Begun && names.contains(&it.change))
-    {
+    // A rerun inherits a mark, so the round in which it was asked for does not count.
+    let stub_of = |entry: &Entry| Some(entry.change.as_ref()?.split_once('/')?.1.to_owned());
+    let stubs = HashSet::<_>::from_iter(ends.iter().map(stub_of));
+    let is_try = |entry: &&Entry| entry.step == Step::Begun && stubs.contains(&stub_of(entry));
+    for entry in log.entries.iter().filter(is_try) {
         let id = entry.subject(counter.desk().key()).map(|it| normalised(&it.id).into_bytes());
-        *tries.entry((&entry.change, id)).or_default() += 1;
+        *tries.entry((stub_of(entry), id)).or_default() += 1;
     }
     for (item, end) in items.iter_mut().zip(ends).filter(|(_, end)| end.step == Step::Repeated) {
-        if tries.get(&(&end.change, Some(item.request.id.clone()))).is_none_or(|&tries| tries < 2) {
+        if tries.get(&(stub_of(end), Some(item.request.id.clone()))).is_none_or(|&tries| tries < 2)
+        {
             (end.step, end.marked) = (Step::Refused, None);
             item.hold_back(Setback::Refused(Refusal::Withheld(
                 "ANOTHER DESK OF THIS NAME has marked them against this very stub, so their paper is that desk's. Give \
@@ -95,29 +96,6 @@ pub(super) fn refuse_others_marks(
         }
     }
     Ok(())
-}
-
-/// A mark voids a code for the proxies that it holds too. So a holder gets no paper while one of those can still be cast.
-pub(super) async fn uncast_proxies(
-    client: &Client,
-    holder: MemberId,
-) -> Result<Option<Refusal>, Error> {
-    let mut uncast = Vec::new();
-    for member in client.round().held_by(holder) {
-        if let InRound::Unused { halves, .. } = in_round(client.look_up(member).await?)
-            && !halves.iter().any(|half| half.paper)
-            && !halves.iter().all(|half| half.revoked)
-        {
-            uncast.push(member.to_string());
-        }
-    }
-    Ok((!uncast.is_empty()).then(|| {
-        Refusal::Withheld(format!(
-            "they hold the proxy of voter number {}, and could not cast it once they are marked for paper. Ask again when \
-             they have cast it, or that member has voted",
-            uncast.join(", ")
-        ))
-    }))
 }
 
 /// A name that stays the same for one folder on one machine, and that no copy of the folder shares. It is keyed, so

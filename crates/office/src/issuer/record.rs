@@ -19,6 +19,7 @@ use parmix_protocol::RequestId;
 use serde::{Deserialize, Serialize};
 
 pub use self::{copies::Knowledge, lists::Mend};
+pub use super::alike::words_of;
 use super::{address, alike::are_one_name};
 use crate::{
     names::{same, skeleton},
@@ -186,11 +187,6 @@ impl Columns {
 
 pub fn is_name(heading: &str) -> bool {
     NAMES.contains(&&*skeleton(heading))
-}
-
-/// The words of a name, whatever their order, accents and punctuation.
-pub fn words_of(name: &str) -> BTreeSet<String> {
-    name.split([' ', ',', '\u{a0}']).map(skeleton).filter(|word| !word.is_empty()).collect()
 }
 
 /// Refuses a cell that a person has typed, if no list could have it.
@@ -378,6 +374,12 @@ impl Record {
     /// The row of whoever last got a vote under this id, if the name has since become quite another.
     pub fn former_holder(&self) -> Option<Self> {
         Some(Self::default().with(self.former.first()?))
+    }
+
+    /// Makes a conflict of each cell that has changed since `before`, so that a person must confirm it.
+    pub fn dispute(&mut self, columns: &Columns, before: &Self) {
+        let free = (0..self.cells.len()).filter(|&column| columns.is_free(column));
+        self.add_rivals(columns, free.map(|column| (column, before.cell(column).to_owned())));
     }
 
     /// Its cells alone, with these in place of some.

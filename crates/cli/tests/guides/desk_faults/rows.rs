@@ -75,7 +75,9 @@ impl Rows {
         (0..issuers).for_each(|issuer| rows.resume(issuer));
         println!("{:?}", rows.game.counts);
         assert!(
-            ["killed", "letters", "imported"].iter().all(|it| rows.game.counts.contains_key(it))
+            ["killed", "letters", if do_ids_pass { "passed on" } else { "imported" }]
+                .iter()
+                .all(|it| rows.game.counts.contains_key(it))
         );
         rows.game.count_votes();
     }

@@ -36,21 +36,24 @@ impl Record {
         let mut names =
             Vec::from_iter(given.iter().filter(|(at, _)| columns.names.contains(at)).cloned());
         let (own, theirs) = (self.name(columns), self.with(&names).name(columns));
-        let is_like = are_one_name(&own, &theirs) || is_short_form(&own, &theirs);
-        let has_new_name = names.iter().any(|name| news.contains(name));
+        let are_like =
+            |one: &str, other: &str| are_one_name(one, other) || is_short_form(one, other);
+        let is_like = are_like(&own, &theirs);
+        let listed = Given::from_iter(columns.names.iter().map(|&at| (at, self.listed(at).into())));
+        let has_new_name = !is_like && !are_like(&self.with(&listed).name(columns), &theirs);
         if is_like {
             names.retain(|name| !self.undoes_amendment(columns, &vec![name.clone()]));
         }
         let is_stranger = self.may_be_another_person(columns, &[names, news.clone()].concat());
         let is_added_again = matches!(self.doubt, Some(Doubt::AddedElsewhere(_)));
-        if self.doubt == Some(Doubt::NotAddedHere) || (is_added_again && has_new_name && !is_like) {
+        if self.doubt == Some(Doubt::NotAddedHere) || (is_added_again && has_new_name) {
             self.file(columns, given, edit);
             given.iter().for_each(|(column, _)| _ = self.listed.remove(column));
             return;
         }
 
-        // Until its name changes, the list's row may be that of whoever had the id before another copy added it again.
-        self.doubt.take_if(|_| !is_added_again || has_new_name);
+        // Until it has quite another name, the list's row may be that of whoever had the id before another copy added it again.
+        self.doubt.take_if(|_| !is_added_again);
         for cells in columns.by_field(given) {
             let (field, before) = (columns.field_of(&cells), self.disputed.clone());
             self.disputed.retain(|column, _| !field.contains(column));

@@ -1,7 +1,7 @@
 //! What each write tells the board, and what a store knows of the writes that it has taken over without.
 //!
-//! A member whose address a lost write changed is sent no code, until the row on file has that address or a person gives
-//! one. A lost write that names no member keeps every code back, until a list is imported.
+//! A member whose address a lost write changed is sent no code while the row on file has another. Only a person's amendment
+//! or the lost copy ends that, since nothing shows whether a list is older or newer. A lost write that names no member keeps every code back, until a list is imported.
 
 use std::collections::{HashMap, HashSet};
 
@@ -29,6 +29,9 @@ pub struct Loss {
     pub note: Note,
     /// The normalised id of the note's member, once they have a row here.
     pub id: Option<String>,
+    /// Whether that row has the lost address now.
+    #[serde(default)]
+    pub is_made_up: bool,
 }
 
 impl Loss {
@@ -37,8 +40,9 @@ impl Loss {
         !matches!(self.note, Note::Address { .. })
     }
 
+    /// The address that it keeps a code from.
     pub fn channel(&self) -> Option<Channel> {
-        self.address().map(|(_, channel)| channel)
+        self.address().filter(|_| !self.is_made_up).map(|(_, channel)| channel)
     }
 
     fn address(&self) -> Option<(Tag, Channel)> {
@@ -46,16 +50,23 @@ impl Loss {
         Some((member, channel))
     }
 
-    /// Whether the member's `record` has the address that the lost write gave them.
-    pub fn is_made_up_by(&self, columns: &Columns, record: &Record) -> bool {
-        matches!(self.note, Note::Address { channel, value, .. } if channel.value(columns, record) == value)
+    /// Takes note of its member's `record`.
+    fn follow(&mut self, columns: &Columns, record: &Record) {
+        self.id = Some(normalised(record.cell(columns.id)));
+        self.is_made_up =
+            self.channel_and_value().is_some_and(|(it, value)| it.value(columns, record) == value);
+    }
+
+    fn channel_and_value(&self) -> Option<(Channel, note::Hash)> {
+        let Note::Address { channel, value, .. } = self.note else { return None };
+        Some((channel, value))
     }
 
     /// The normalised id that it keeps a code from, and why.
     pub fn objection(&self) -> Option<(&str, String)> {
         let why = format!(
             "a lost copy of the desk changed their {}. Merge that copy, import a list that has the change, or ask the \
-             member and give it again with `parmix issuer amend`",
+             member and give all of it again with `parmix issuer amend`",
             self.channel()?.name()
         );
         Some((self.id.as_deref()?, why))
@@ -104,7 +115,8 @@ impl Tables<'_> {
         Ok(self.all(query, [first], |row| Ok(row.get(0)?))?.pop())
     }
 
-    /// A note for each address that the `records` would change, or else the one for `too_many`.
+    /// A note for each address that the `records` would change, or else the one for `too_many`. The note of a lost
+    /// address stays the board's last word on it.
     pub fn notes_of(
         &self,
         columns: &Columns,
@@ -112,12 +124,15 @@ impl Tables<'_> {
         too_many: Note,
     ) -> Result<Vec<Note>> {
         let (mut notes, mut page) = (Vec::new(), None);
+        let lost = HashSet::<_>::from_iter(self.losses()?.iter().filter_map(Loss::address));
         for encoded in records {
             // A newcomer's addition is on the board, and no copy sends a code without their row.
             let Some(position) = encoded.position else { continue };
             let (before, after) = (self.record_at(position, &mut page)?, encoded.record()?);
             for channel in Channel::BOTH {
-                if channel.differs(columns, &before, &after) {
+                if channel.differs(columns, &before, &after)
+                    && !lost.contains(&(note::hash(encoded.id.as_bytes()), channel))
+                {
                     notes.push(note_of(columns, &after, channel));
                 }
             }
@@ -148,7 +163,7 @@ impl Tables<'_> {
         Ok(self.fact("losses")?.unwrap_or_default())
     }
 
-    /// Of several losses of one address, only the last is kept. It ends if the row on file has that address.
+    /// Of several losses of one address, only the last is kept.
     pub fn set_losses(&self, mut losses: Vec<Loss>) -> Result<()> {
         let mut seen = HashSet::new();
         losses.reverse();
@@ -163,13 +178,11 @@ impl Tables<'_> {
             rows.extend(self.search(|id| tags.get(&note::hash(id)).copied())?);
         }
         let columns = &self.store.columns;
-        losses.retain_mut(|loss| {
-            let Some(filed) = loss.address().and_then(|(tag, _)| rows.get(&tag)) else {
-                return true;
-            };
-            loss.id = Some(normalised(filed.record.cell(columns.id)));
-            !loss.is_made_up_by(columns, &filed.record)
-        });
+        for loss in &mut losses {
+            if let Some(filed) = loss.address().and_then(|(tag, _)| rows.get(&tag)) {
+                loss.follow(columns, &filed.record);
+            }
+        }
         self.set_fact("losses", &losses)
     }
 
@@ -210,13 +223,8 @@ impl Tables<'_> {
         for encoded in records {
             let Some(&tag) = tags.get(&note::hash(encoded.id.as_bytes())) else { continue };
             let record = encoded.record()?;
-            losses.retain_mut(|loss| {
-                if loss.address().is_none_or(|(member, _)| member != tag) {
-                    return true;
-                }
-                loss.id = Some(encoded.id.to_string());
-                !loss.is_made_up_by(columns, &record)
-            });
+            let is_theirs = |loss: &&mut Loss| loss.address().is_some_and(|it| it.0 == tag);
+            losses.iter_mut().filter(is_theirs).for_each(|loss| loss.follow(columns, &record));
         }
         self.set_fact("losses", &losses)
     }

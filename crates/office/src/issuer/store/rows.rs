@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
 use super::{
-    Kind, Loss, Shape, Store, Tables,
+    Kind, Shape, Store, Tables,
     seal::{Damaged, checksum},
 };
 use crate::{
@@ -273,7 +273,7 @@ impl Store {
                 withheld.entry(id).or_insert(why.unwrap_or_else(|| IN_DOUBT.into()));
                 Ok(())
             })?;
-            for (id, why) in tables.losses()?.iter().filter_map(Loss::objection) {
+            for (id, why) in tables.losses()?.iter().filter_map(|loss| loss.objection()) {
                 withheld.entry(id.into()).or_insert(why);
             }
             Ok(())
