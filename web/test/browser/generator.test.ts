@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { X509Certificate, createHash } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { type AddressInfo, connect } from "node:net";
 import { join } from "node:path";
@@ -116,7 +116,12 @@ async function firefoxVotes(t: TestContext, taps: Tap[], script: string): Promis
 }
 
 /** Returns when its member pressed Cast. */
-async function labVotes(t: TestContext, taps: Tap[], think_ms = 10_000): Promise<number> {
+async function labVotes(
+  t: TestContext,
+  taps: Tap[],
+  think_ms = 10_000,
+  later_vote = false,
+): Promise<number> {
   const { round } = cluster;
   const certificate = await (await fetch(`${cluster.urls[0]}/v1/key`)).arrayBuffer();
   const key = checkKey(round, new Uint8Array(certificate));
@@ -131,6 +136,7 @@ async function labVotes(t: TestContext, taps: Tap[], think_ms = 10_000): Promise
     round_trip_ms: 0,
     loss_percent: 0,
     think_ms,
+    later_vote,
     earliest_ms: -PATIENCE_MS,
     last_cutoff_ms: at_ms + PATIENCE_MS,
     keep_receipts: false,
@@ -214,6 +220,20 @@ for (const [roll, when, silence] of CASES) {
     assert.deepEqual(await requestsOf(inLab), await requestsOf(firefoxVotes));
   });
 }
+
+test("in a later vote they ask as a page does that lacks the round's key", async (t) => {
+  cluster = large;
+  const file = cluster.path("pages/ballot.html");
+  const page = readFileSync(file, "utf8");
+  writeFileSync(file, page.replace(/(?<="parmix-key" content=")[^"]+/, ""));
+  t.after(() => writeFileSync(file, page));
+  const chromium = await trace(t, chromiumVotes);
+  assert.deepEqual(await trace(t, (_, taps) => labVotes(t, taps, undefined, true)), chromium);
+  assert.deepEqual(
+    chromium.flat().map(({ requests }) => requests[0]),
+    ["GET /v1/opening?keep&nonce=N&member=N"],
+  );
+});
 
 test("in an overload, both send the ballot on the first connection that is ready", async (t) => {
   cluster = small;
