@@ -16,7 +16,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::served_lately::ServedLately;
+use super::served_lately::{Served, ServedLately};
 
 /// Amounts are in connections. A balance halves in this many seconds.
 const HALF_LIFE_S: f32 = 30.0;
@@ -58,8 +58,10 @@ pub(super) enum Standing {
     Proxy,
     /// An address that the operator has listed, and that is not paid up.
     Listed,
-    /// As a member who has had to try a few times, or whom a server has just served.
+    /// As a member who has had to try a few times, or whose page another connection has just served.
     Good,
+    /// As a member whose ballot a server has just taken.
+    Finished,
     /// In debt, but it has brought a ballot. Members may share it with a flood.
     Shared,
     Doubtful,
@@ -146,18 +148,19 @@ impl Origin {
 }
 
 impl Standing {
-    pub(super) const ALL: [Self; 7] = [
+    pub(super) const ALL: [Self; 8] = [
         Self::Fresh,
         Self::Proxy,
         Self::Listed,
         Self::Good,
+        Self::Finished,
         Self::Shared,
         Self::Doubtful,
         Self::Bad,
     ];
 
     pub(super) fn is_debtor(self) -> bool {
-        self > Self::Good
+        self > Self::Finished
     }
 }
 
@@ -192,8 +195,8 @@ impl Accounts {
     }
 
     /// Notes that a page at `origin` has what it came for, and needs no other server.
-    pub fn note_served(&self, origin: Origin, now: Instant) {
-        self.served_lately.note(origin.address, now);
+    pub fn note_served(&self, origin: Origin, served: Served, now: Instant) {
+        self.served_lately.note(origin.address, served, now);
     }
 
     /// The line in which a new connection from `origin` waits.
@@ -201,10 +204,10 @@ impl Accounts {
         let account = self.read(origin, now);
         let standing = self.standing_of(origin, account);
         let is_one_member = !origin.is_listed && !account.has_several_members();
-        if is_one_member && self.served_lately.contains(origin.address, now) {
-            standing.max(Standing::Good)
-        } else {
-            standing
+        match self.served_lately.get(origin.address, now).filter(|_| is_one_member) {
+            None => standing,
+            Some(Served::Opening) => standing.max(Standing::Good),
+            Some(Served::Ballot) => standing.max(Standing::Finished),
         }
     }
 
@@ -226,7 +229,7 @@ impl Accounts {
                 let are_odds_bad = self.books.lock().add_shared_losses(1);
                 if are_odds_bad { Dropped::LikelyMember } else { Dropped::MaybeMember }
             }
-            Standing::Good | Standing::Shared => Dropped::MaybeMember,
+            Standing::Good | Standing::Finished | Standing::Shared => Dropped::MaybeMember,
             Standing::Doubtful | Standing::Bad => Dropped::Stranger,
         }
     }

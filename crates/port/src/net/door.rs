@@ -448,7 +448,7 @@ mod tests {
     use tokio::runtime::Handle;
 
     use super::{
-        super::{Access, Accounts, Lane, RequestBody, Route, Spare, table::Progress},
+        super::{Access, Accounts, Lane, RequestBody, Route, Served, Spare, table::Progress},
         *,
     };
 
@@ -595,15 +595,15 @@ mod tests {
         let (own, other) =
             (door.service.accounts.clone(), Accounts::new(std::num::NonZeroU32::MIN));
         other.served_lately.note_overload(now);
-        own.note_served(caller(&door, 4).origin, now);
-        other.note_served(caller(&door, 3).origin, now);
+        own.note_served(caller(&door, 4).origin, Served::Ballot, now);
+        other.note_served(caller(&door, 3).origin, Served::Opening, now);
         own.served_lately.hear(&other.served_lately.report(0, now), now);
 
         let served = [(); 4].map(|()| {
             let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
             door.next(permit, now).unwrap().0.peer
         });
-        assert_eq!(served, [2, 1, 4, 3].map(|number| IpAddr::from([10, 0, 0, number])));
+        assert_eq!(served, [2, 1, 3, 4].map(|number| IpAddr::from([10, 0, 0, number])));
     }
 
     /// A caller whose address has cost much, and has brought no ballot yet.

@@ -39,6 +39,6 @@ pub use connection::{
 pub use door::{Door, connection_limit};
 pub use handler::{Handler, Shortcut};
 pub use quota::{Permit, Quota};
-pub use served_lately::ServedLately;
+pub use served_lately::{Served, ServedLately};
 pub use spare::Spare;
 pub use waits::{report_stalls, report_while_waiting};

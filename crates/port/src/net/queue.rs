@@ -256,7 +256,7 @@ mod tests {
         }
         let mut served = [0; Standing::ALL.len()];
         (0..60).for_each(|_| served[queue.pop(now).unwrap().0 as usize] += 1);
-        assert_eq!(served, [0, 0, 0, 0, 40, 10, 10]);
+        assert_eq!(served, [0, 0, 0, 0, 0, 40, 10, 10]);
     }
 
     #[test]

@@ -22,8 +22,19 @@ const TAG_BITS: u32 = 22;
 const GENERATION: Duration = Duration::from_secs(40);
 /// A member is noted for the opening and for the ballot, each perhaps at two servers. More than that is a shared address.
 const MAX_NOTES_OF_A_MEMBER: u8 = 4;
+/// In a count of notes, and in the last byte of a reported tag, this says that a ballot has come.
+const CAST: u8 = 1 << 7;
 /// So many of its own latest notes are kept for the others, which is seconds' worth.
 const MAX_REPORTED: usize = 1 << 14;
+
+/// How far a member has come with one server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Served {
+    /// The page needs no other server, unless it loses its connection.
+    Opening,
+    /// Nor does it then, unless that server fails.
+    Ballot,
+}
 
 /// It holds nothing outside an overload, and 8 MiB in one.
 #[derive(Default)]
@@ -42,7 +53,7 @@ struct Spell {
     notes: [Vec<u8>; 2],
     generation_ends: Instant,
     /// This server's latest, oldest first.
-    own: VecDeque<u32>,
+    own: VecDeque<[u8; 4]>,
 }
 
 /// Every server must get the same, so it has no key.
@@ -73,10 +84,10 @@ impl Inner {
 }
 
 impl Spell {
-    fn count(&mut self, tag: u32) {
-        let [latest, _] = &mut self.notes;
-        if let Some(count) = latest.get_mut(tag as usize) {
-            *count = count.saturating_add(1);
+    fn count(&mut self, note: [u8; 4]) {
+        let ([latest, _], [a, b, c, flags]) = (&mut self.notes, note);
+        if let Some(count) = latest.get_mut(u32::from_le_bytes([a, b, c, 0]) as usize) {
+            *count = ((*count & !CAST) + 1).min(!CAST) | ((*count | flags) & CAST);
         }
     }
 }
@@ -101,46 +112,49 @@ impl ServedLately {
         self.0.lock().spell(now).is_some()
     }
 
-    pub(super) fn note(&self, address: IpAddr, now: Instant) {
+    pub(super) fn note(&self, address: IpAddr, served: Served, now: Instant) {
         let mut inner = self.0.lock();
         let Some(spell) = inner.spell(now) else { return };
-        spell.count(tag(address));
+        let [a, b, c, _] = tag(address).to_le_bytes();
+        let note = [a, b, c, if served == Served::Ballot { CAST } else { 0 }];
+        spell.count(note);
         if spell.own.len() == MAX_REPORTED {
             spell.own.pop_front();
         }
-        spell.own.push_back(tag(address));
+        spell.own.push_back(note);
         inner.noted += 1;
     }
 
-    /// Whether one member has been served from `address`, and no more.
-    pub(super) fn contains(&self, address: IpAddr, now: Instant) -> bool {
+    /// How far the member at `address` has come, if one has been served from there and no more.
+    pub(super) fn get(&self, address: IpAddr, now: Instant) -> Option<Served> {
         let mut inner = self.0.lock();
-        let Some(spell) = inner.spell(now) else { return false };
-        let counts = spell.notes.iter().filter_map(|notes| notes.get(tag(address) as usize));
-        let count = counts.fold(0, |sum: u8, &count| sum.saturating_add(count));
-        (1..=MAX_NOTES_OF_A_MEMBER).contains(&count)
+        let count_in = |notes: &Vec<u8>| notes.get(tag(address) as usize).copied().unwrap_or(0);
+        let [latest, earlier] = inner.spell(now)?.notes.each_ref().map(count_in);
+        let served = if (latest | earlier) & CAST == 0 { Served::Opening } else { Served::Ballot };
+        let count = (latest & !CAST) + (earlier & !CAST);
+        (1..=MAX_NOTES_OF_A_MEMBER).contains(&count).then_some(served)
     }
 
-    /// For another server, which has had the first `known` of this one's notes: their number now, and then the new tags.
+    /// For another server, which has had the first `known` of this one's notes: their number now, and then the new ones.
     pub fn report(&self, known: u64, now: Instant) -> Vec<u8> {
         let mut inner = self.0.lock();
         // If the other knows more than there are, this server has restarted.
         let new = inner.noted.checked_sub(known).unwrap_or(inner.noted);
         let mut report = Vec::from(inner.noted.to_le_bytes());
         if let Some(spell) = inner.spell(now) {
-            let tags = spell.own.iter().rev().take(new.try_into().unwrap_or(usize::MAX));
-            report.extend(tags.flat_map(|tag| tag.to_le_bytes()));
+            let notes = spell.own.iter().rev().take(new.try_into().unwrap_or(usize::MAX));
+            report.extend(notes.flatten());
         }
         report
     }
 
     /// Takes another server's [`report`](Self::report), and returns how many of its notes are now known.
     pub fn hear(&self, report: &[u8], now: Instant) -> Option<u64> {
-        let (&known, tags) = report.split_first_chunk()?;
+        let (&known, notes) = report.split_first_chunk()?;
         let mut inner = self.0.lock();
         let spell = inner.spell(now)?;
-        for &tag in tags.as_chunks().0 {
-            spell.count(u32::from_le_bytes(tag));
+        for &note in notes.as_chunks().0 {
+            spell.count(note);
         }
         Some(u64::from_le_bytes(known))
     }
@@ -163,11 +177,11 @@ mod tests {
     #[test]
     fn a_server_that_has_time_keeps_and_tells_no_address() {
         let (served, start) = (ServedLately::default(), Instant::now());
-        served.note(address(1), start);
+        served.note(address(1), Served::Opening, start);
         assert_eq!(served.report(0, start), [0; 8]);
         served.note_overload(start);
-        served.note(address(2), start);
-        assert_eq!([1, 2].map(|it| served.contains(address(it), start)), [false, true]);
+        served.note(address(2), Served::Ballot, start);
+        assert_eq!([1, 2].map(|it| served.get(address(it), start)), [None, Some(Served::Ballot)]);
         assert_eq!(served.report(0, start + GENERATION).len(), 8);
         assert!(!served.is_needed(start + GENERATION));
     }
@@ -177,13 +191,15 @@ mod tests {
         let now = Instant::now();
         let (teller, hearer, mut known) = (overloaded(now), overloaded(now), 0);
         for number in 0..20_000 {
-            teller.note(address(number), now);
+            teller.note(address(number), Served::Ballot, now);
             if number % 1000 == 999 {
                 known = hearer.hear(&teller.report(known, now), now).unwrap();
             }
         }
         let among = |numbers: std::ops::Range<u32>| {
-            numbers.filter(|&number| hearer.contains(address(number), now)).count()
+            numbers
+                .filter(|&number| hearer.get(address(number), now) == Some(Served::Ballot))
+                .count()
         };
         assert_eq!((among(0..20_000), teller.report(known, now).len()), (20_000, 8));
         assert!(among(20_000..40_000) < 200);
@@ -194,12 +210,12 @@ mod tests {
     fn an_address_is_forgotten_after_two_generations_and_one_that_members_share_never_counts() {
         let start = Instant::now();
         let served = overloaded(start);
-        served.note(address(1), start);
-        (0..300).for_each(|_| served.note(address(2), start));
+        served.note(address(1), Served::Opening, start);
+        (0..300).for_each(|_| served.note(address(2), Served::Ballot, start));
         let contains = |second| {
             let now = start + Duration::from_secs(second);
             served.note_overload(now);
-            [1, 2].map(|it| served.contains(address(it), now))
+            [1, 2].map(|it| served.get(address(it), now).is_some())
         };
         assert_eq!([20, 40, 70].map(contains), [[true, false]; 3]);
         assert_eq!(contains(80), [false; 2]);

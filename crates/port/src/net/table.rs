@@ -98,7 +98,7 @@ enum State {
 fn grace(standing: Standing) -> Duration {
     Duration::from_secs(match standing {
         Standing::Fresh => 8,
-        Standing::Proxy | Standing::Listed | Standing::Good => 4,
+        Standing::Proxy | Standing::Listed | Standing::Good | Standing::Finished => 4,
         Standing::Shared | Standing::Doubtful => 2,
         Standing::Bad => 1,
     })

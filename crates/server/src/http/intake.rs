@@ -28,7 +28,7 @@ use parmix_api::{
 };
 use parmix_core::ledger::{Admission, Decision, Retry};
 use parmix_crypto::Digest;
-use parmix_port::net::Sequel;
+use parmix_port::net::{Sequel, Served};
 use parmix_protocol::{Place, Refusal, Signed, Submission};
 use tokio::time::timeout;
 
@@ -182,7 +182,7 @@ async fn admit(api: Arc<Api>, origin: Origin, submission: Submission) -> Admissi
     api.port.settle(origin, admission);
     if admission == Admission::Accepted {
         api.node.driver.wake();
-        api.port.accounts.note_served(origin, Instant::now());
+        api.port.accounts.note_served(origin, Served::Ballot, Instant::now());
     }
     admission
 }

@@ -21,6 +21,7 @@ use parmix_api::{
     register::{Enclosed, Opening},
 };
 use parmix_crypto::{MemberId, RoundId};
+use parmix_port::net::Served;
 use parmix_protocol::{
     Entry, Place, Receipt,
     assurance::{Nonce, hash_for},
@@ -306,7 +307,7 @@ pub(super) async fn opening(
             // Where a chair can close, the page goes on to T + 1 servers.
             let manifest = node.round().manifest();
             if personal.assured.is_some() && manifest.series.is_none() && manifest.chair.is_none() {
-                api.port.accounts.note_served(origin, Instant::now());
+                api.port.accounts.note_served(origin, Served::Opening, Instant::now());
             }
             Some((node.round().id(), personal))
         }

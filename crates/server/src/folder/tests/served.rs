@@ -6,7 +6,7 @@ use axum::{
     body::{Body, to_bytes},
     http::{Request, StatusCode},
 };
-use parmix_port::net::{Accounts, Origin, ServedLately};
+use parmix_port::net::{Accounts, Origin, Served, ServedLately};
 use tower::ServiceExt;
 
 use super::*;
@@ -27,7 +27,8 @@ async fn only_a_server_learns_whom_another_has_served_and_only_in_an_overload() 
         (status, to_bytes(answer.into_body(), ServedLately::MAX_REPORT_BYTES).await.unwrap().len())
     };
     let accounts = Accounts::new(NonZeroU32::MIN).sharing(exchange.served_lately.clone());
-    let serve = || accounts.note_served(Origin::of([10, 0, 0, 1].into()), Instant::now());
+    let serve =
+        || accounts.note_served(Origin::of([10, 0, 0, 1].into()), Served::Ballot, Instant::now());
 
     serve();
     assert_eq!(ask(1, 1).await, (StatusCode::OK, 8));
