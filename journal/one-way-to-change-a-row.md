@@ -22,7 +22,7 @@ Three exceptions are deleted, since each was a guess that a tester got through:
 | Make every differing field of a stranger's row a conflict | `import --list` of that row would then undo the desk's amendment for a married member |
 | **Wait for the addition, and make a conflict of what it leaves over** | |
 
-**A wrong guess.** We first kept only the row of the first former name. With three holders in turn, the second's mailbox passed to the third. A record now keeps one for each name, until the next addition.
+**A wrong guess.** We first kept only the row of the first former name. With three holders in turn, the second's mailbox passed to the third. We then disputed only the addresses from before the last renaming, and the property test had a leaver's late row mended after it. Now any address that the addition leaves empty is disputed.
 
 **Cost.** Each amendment after a record's first change makes it a row longer. That was not measured.
 

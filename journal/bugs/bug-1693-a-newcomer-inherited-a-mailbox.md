@@ -6,7 +6,7 @@
 
 **Cause.** Only `add` noticed that an id passed, and only if the name changed in that very step.
 
-**Fix.** [Every change of a row now goes through one function](../one-way-to-change-a-row.md), which keeps the last row under each former name. An addition makes a conflict of each address from before the renaming that its own row leaves empty. The check for paper looks at the holder who last got the vote.
+**Fix.** [Every change of a row now goes through one function](../one-way-to-change-a-row.md), which keeps the last row under each former name. An addition makes a conflict of each address that its own row leaves empty. The check for paper looks at the holder who last got the vote.
 
 **Cost.** A member who has married, is revoked by mistake, and is added by her id alone has a conflict to settle.
 

@@ -105,29 +105,26 @@ impl Record {
     /// Files the row that has just given the member a vote. One who returns keeps each field that it leaves empty. If the id
     /// passes to someone of another name, nothing is kept, and this returns true.
     pub fn admit(&mut self, columns: &Columns, given: &Given, edit: Edit) -> bool {
-        let former = self.former.last().cloned();
+        let is_renamed = !self.former.is_empty();
         let has_passed = self.change(columns, |record| record.merge_added(columns, given, edit));
-        if let Some(former) = former.filter(|_| !has_passed) {
-            self.dispute_left_overs(columns, given, &former, edit);
+        if is_renamed && !has_passed {
+            self.dispute_left_overs(columns, given, edit);
         }
         self.former.clear();
         has_passed
     }
 
-    /// A list or an amendment has changed the name, so the id may have passed on. Nothing then shows whose the fields are that
-    /// the `former` row had too, and that the newcomer's leaves empty.
-    fn dispute_left_overs(&mut self, columns: &Columns, given: &Given, former: &Given, edit: Edit) {
+    /// A list or an amendment has changed the name, so the id may have passed on. Nothing then shows whose the addresses are
+    /// that the newcomer's row leaves empty.
+    fn dispute_left_overs(&mut self, columns: &Columns, given: &Given, edit: Edit) {
         let is_given = |(column, _): &(usize, String)| {
             cell_in(given, *column).is_some_and(|cell| !is_blank(cell))
         };
         let is_address = |(column, _): &(usize, String)| {
             columns.postal.contains(column) || Some(*column) == columns.mailbox
         };
-        for cells in columns.by_field(former) {
-            if cells.iter().all(is_address)
-                && !cells.iter().any(is_given)
-                && self.has(columns, &cells)
-            {
+        for cells in columns.by_field(&self.cells.iter().cloned().enumerate().collect()) {
+            if cells.iter().all(is_address) && !cells.iter().any(is_given) {
                 let emptied = cells.into_iter().map(|(column, _)| (column, String::new()));
                 self.offer(columns, &emptied.collect(), true, edit);
             }

@@ -200,6 +200,15 @@ fn only_news_vouches_for_an_id_that_another_copy_has_added_again() {
     assert_eq!((mailbox(&record), record.cell(STREET)), (Some("zed@"), ""));
 }
 
+#[test]
+fn a_leavers_mended_row_passes_no_mailbox_to_the_next_holder() {
+    let mut record = added("Zed Young", "zed@");
+    record.amend(&columns(), &vec![(NAME, "Sam Lee".into())], EDIT);
+    record.mend(&columns(), &row("Zed Young", "young@"), EDIT);
+    record.admit(&columns(), &row("Sam Lee", ""), EDIT);
+    assert_eq!(mailbox(&record), None);
+}
+
 /// One copy of a desk, and beside it a model: each amendment that it has heard of, with those that its author had.
 #[derive(Clone)]
 struct Copy {
@@ -275,6 +284,10 @@ proptest! {
             let name = if way == 0 { record.cell(NAME).to_owned() } else { PEOPLE[person].into() };
             let email = if number == 0 { String::new() } else { format!("{name} {number}@") };
             let (given, before) = (row(&name, &email), record.cells.clone());
+            // An officer who settles a conflict by another person's row has chosen that mailbox.
+            if way == 3 && record.objection().is_some() && name != record.cell(NAME) {
+                continue;
+            }
             rows.push(before);
             match way {
                 0 => amend(&mut record, &email),
