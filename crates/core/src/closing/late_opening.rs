@@ -95,7 +95,9 @@ impl Closing {
         };
         // A meeting does not move, and an extension would take the close out of its chair's hands, or undo it.
         let close_ms = manifest.times.close_ms;
-        if manifest.early_close().is_some_and(|terms| terms.earliest_ms(opens_ms) <= close_ms) {
+        // The steps of a wait lag the clock, and the next may come after the cutoff.
+        let soonest_ms = board.opening().map_or(opens_ms.max(clock.unix_ms()), |it| it.time_ms);
+        if manifest.early_close().is_some_and(|terms| terms.earliest_ms(soonest_ms) <= close_ms) {
             return;
         }
         let wanted_ms = manifest.times.cutoff_if_opened_at(opens_ms, self.period.cutoff_ms);
