@@ -22,4 +22,6 @@ My first version checked the limits wherever a plan becomes a manifest, and capp
 
 **Tests.** The case of this number in `tests/cases/proposals`, and `each_limit_is_taken_and_one_more_is_refused_by_name`. A timed case plays 64.
 
-**Left.** The cause is not mended, and the tester's case is still an expected failure. Batches also follow the turnout, and pass 64 at about 12 million ballots with comments. Refusing such a roll would refuse the national vote, whose turnout is far below that. The mend is to keep the wanted set between polls, and to fetch an offer's small parts in one request.
+**Since then.** Short parts [share their requests and their syncs](../thousands-of-short-blobs.md), and storing one no longer reads through all that are wanted. 128 batches then took 39 s from the cutoff, 124 s of CPU and 134 shuffles made twice. That is one run on seven cores, so only the CPU can be compared with the table. 512 were not played again.
+
+**Left.** The tester's case is still an expected failure. A server asks a peer for 16 blobs in each pass, and a pass over 12,000 wanted parts is followed by a pause of 100 ms. By count that is 25 s of the 39. Batches also follow the turnout, and pass 64 at about 12 million ballots with comments, where parts are too long to share a request. Refusing such a roll would refuse the national vote, whose turnout is far below that. The mend is to keep the wanted set between polls.

@@ -34,6 +34,7 @@ A server that finds a fault logs it, and leaves the job to others. No proof's by
 | 1,000 × 2 | 7.5 | 9.4 | 195 | 210, likewise |
 
 So the mix takes 8 to 17% more CPU, and each step's latency grows by one check. A prover also reads its input a second time. A deal takes 47 ms in place of 22, with nine servers and five points.
+[A cheaper check](../a-cheaper-check-of-ones-own-proof.md) has since won back a fifth of proving with six points, and nothing with two.
 
 **Tests.** `crates/crypto/src/faults.rs` flips a bit in each nonce and challenge in turn, and changes the secrets in memory. Whatever leaves must be the right proof, or share no nonce with it.
 
