@@ -1,35 +1,64 @@
 # What a member costs the public port
 
-2027-01-10. In force. It follows [where-a-members-wait-goes](where-a-members-wait-goes.md), whose cache of freed blocks is now in use.
+2027-01-10. In force. It follows [where-a-members-wait-goes](where-a-members-wait-goes.md), whose cache of freed blocks is now in use. **The target of 2,500 members a second on one core is missed by more than half.** A member costs the port about a tenth less, and an idle connection well under half the memory.
 
 **The problem.** One core of ports served 700 browsers a second, and the target is 2,500. A member now keeps one connection from the opening to the ballot, so there are also far more idle connections than a table of 8,192 holds.
 
 ## Where the time goes
 
-Microseconds a member, from `perf` on the ports' core, at 600 browsers a second. Each member made one connection and five requests. The build is the optimised debug one, on a host of 32 EPYC cores with a load of 150 to 240 from other work.
-That host made everything about twice as dear as it is on a quiet one, the limit too.
+Release builds on an idle host of 32 EPYC cores, with three votes side by side on ten cores each. All nine ports of a vote shared one core, and 1,200 browsers came each second for 22 s. The core was full in every run.
+The figures are microseconds a member, from `perf`. A full core always gives 830 in all, so they show shares. The second table shows who kept up.
 
-| | before | after | the limit | how the limit was counted |
-|---|---|---|---|---|
-| the kernel | 391 | 367 | 70 | a C program that accepts, reads and writes five times and closes, 64 connections at a time |
-| TLS's cryptography | 149 | 141 | 100 | `openssl speed`: 37 for X25519 and 22 for the signature; about 40 for a key, the hashes and AES |
-| checks of presences and ballots | 54 | 85 | 45 | one signature. At 400 a second, as in "after", more ballots are checked alone |
-| the allocator | 246 | 96 | | |
-| axum and tower | 66 | 28 | | |
-| hyper | 109 | 90 | | |
-| tokio | 103 | 95 | | |
-| the rest of rustls | 63 | 60 | | |
-| our own code, JSON, libc and the standard library | 279 | 259 | | |
-| **all** | **1,460** | **1,220** | **215** | |
+| | 0.6.0 | today's pages, without the changes below | with them | the limit | how the limit was counted |
+|---|---|---|---|---|---|
+| the kernel | 265 | 284 | 294 | 70 | a C program that accepts, reads and writes five times and closes, 64 connections at a time |
+| TLS's cryptography | 137 | 104 | 128 | 100 | `openssl speed`: 37 for X25519 and 22 for the signature. We allow 40 for a key, the hashes and AES |
+| checks of presences and ballots | 50 | 44 | 59 | 45 | one signature |
+| the allocator | 96 | 116 | 58 | | |
+| axum and tower | 26 | 28 | 2 | | |
+| hyper | 50 | 60 | 60 | | |
+| tokio | 49 | 45 | 52 | | |
+| the rest of rustls | 43 | 37 | 43 | | |
+| our own code, JSON, libc and the standard library | 114 | 117 | 131 | | |
+| **all** | 830 | 835 | 827 | **215** | |
 
-A quarter of the kernel's part wakes the lab's processes, which is loopback's doing. A member makes about 35 system calls, and wakes a port's thread seven times, or once or twice when the core is full.
-
-**The time goes in waiting for memory, and not in any function.** On this host a load that misses the core's 1 MiB takes 160 ns, as the shared cache is of no use, and a miss in the TLB adds 50 to 120 ns. So a member is about 5,000 misses.
-Nine processes take turns on the core, and each request wakes code and data that have lain idle. The same visit costs 380 µs when one process serves 32 browsers in a loop.
+The limit was counted on another host, which was busy. **A member costs about 0.8 ms, or nearly four times the limit.** A vote of 3,000 a second whose ports had cores enough gave 816 µs too.
+A member makes about 35 system calls with five requests, and wakes a port's thread seven times, or once when the core is full.
 
 ## What each change gains
 
-QUIET
+The same runs, one each. None lost a ballot. A port that is 100 ms slow makes pages ask other servers, so a small saving shows as a large change in the wait.
+
+| at 1,200 a second | p99, ms | connections a member | the largest node, MiB |
+|---|---|---|---|
+| 0.6.0, whose page presumes | 451 | 1.6 | 130 |
+| today's pages, with no change below | 8,563; 9,519 | 4.8; 5.2 | 176; 170 |
+| **with all** | 892; 1,022 | 2.5; 2.5 | 118; 119 |
+| all but the cache of blocks | 1,390 | 3.1 | 115 |
+| all but the shortcut | 575 | 1.8 | 118 |
+| all but freeing hyper's buffers, and the shared packet | 838 | 2.5 | 170 |
+| all, with one thread for each port | 2,734 | 3.2 | 119 |
+
+So only the cache shows by itself, and hyper's buffers in the memory. The run without the shortcut was the best of ours, so runs differ by more than the shortcut gains. In the profile the cache takes 45 µs off the allocator, and the shortcut 28 off axum and 12 off the allocator.
+
+0.6.0 toppled at 1,700 a second, with 11 s at p99. Today's build toppled at 2,500, and **left 6,740 of 55,000 timely ballots out.** That was before the door served first those who still wait. Three more runs at 2,500 and 3,300 were stopped after 105 s.
+
+On a busy host, with the debug build and five requests a member, two pairs of runs at 500 a second gave 1,798 against 1,392 µs, and 1,327 against 1,297. Measured by each run's own kernel and cryptography, which we did not change, the gain is 11% and 6%.
+All nodes together took 6.1 against 5.1 ms a member, and 5.1 against 5.6: the board's noise hides the port.
+
+## What stands in the way
+
+**We read the time as waiting for memory,** though this host has no counters to show it. On the busy host, a load that misses the core's 1 MiB takes 160 ns, as the shared cache is of no use, and a miss in the TLB adds 50 to 120 ns.
+The same code is cheap when it is warm:
+
+| | µs |
+|---|---|
+| accepting, answering a hello and closing, 13,000 times a second on one node | 60 |
+| a whole visit, when one process serves 32 browsers in a loop | 380 to 530 |
+| a real visit, whose connection lies idle for seconds between its requests | 816 |
+
+The kernel's part is four times its limit. On loopback it includes the browser's side of each packet, and a quarter of it wakes the lab's processes. Outside the allocator, no function of ours has more than 1%.
+With no cost at all outside the kernel, TLS's cryptography and the checks, that core would have served 2,100 a second. The run had some repeated handshakes, so the true bound is a little higher, and still leaves no room for HTTP.
 
 ## The changes
 
@@ -37,10 +66,10 @@ QUIET
 
 **A shortcut past the router** for a member's four kinds of request (`server/http/shortcuts.rs`). It calls the same handlers. Only two constant headers are written twice, and a case compares both ways.
 
-**Hyper has a connection only while it has work** (`port/net/http1.rs`). Between requests its buffers are freed, and the connection *rests* in 9 KiB where it took about 30. One timer replaces one for each head.
+**Hyper has a connection only while it has work** (`port/net/http1.rs`). Between requests its buffers are freed, and the connection *rests* in under 10 KiB, where hyper alone took 16. One timer replaces one for each head.
 A connection whose request's body was not read stays with hyper, which alone knows where the next request begins.
 
-**The last answer shares its packet** with the end of TLS and of TCP. They were three packets, and each woke the client.
+**The last answer shares its packet** with the end of TLS and of TCP. They were three packets.
 
 **A resting connection takes a quarter of a place,** so the table holds 32,768 in the same memory, for up to five minutes each. It rests only if its client has sent at most 4 KiB since it last did, since TLS would keep most of a record that was sent behind a request.
 Its first byte gives it a whole place again, from whoever has been idle longest. So a flood that wakes all its connections at once holds no more memory than before.
@@ -50,19 +79,21 @@ The kernel gives the lowest free number, so the door sees how many the whole pro
 
 **Those who think go before those who review.** A server with 1,770 members a second would need 53,000 connections. Evicting the oldest of 15,900 takes each after 4.5 s, which is just before the ballot of a member who reviews for 5 s.
 So a connection that has only had the opening gets the least grace. Its member makes a second handshake at the review, where nobody waits for it.
+We worked this out and tested the order, but played no vote that was large enough to need it.
 
 ## What failed, and wrong guesses
 
 - **Mimalloc for the port's threads** ([the patch](patches/port-mimalloc.patch)) took the allocator from 432 to 351 µs of 3,200, with five connections a member, and 20 MiB more. The whole did not move. It goes round all free blocks of a page before it reuses one, so its first touch of each still missed.
 - **We expected fresh buffers for hyper to save CPU,** since they are warm. They save memory, and no time that we could measure.
-- **Letting a port gather events.** Taking the core away for 25 ms of every 50 halved the wake-ups, and changed the cost by less than the noise. A full core gathers by itself, so it cannot raise the capacity, and we did not build it.
+- **Letting a port gather events.** Taking the core away for 25 ms of every 50 halved the wake-ups, and changed the cost by less than the noise. So we did not build it.
+- **One thread for each port** halved the wake-ups of a full core too, and was no better.
 - **Our first measurements were of an overload.** Pages that open before the round does hold T + 1 connections, and at 600 a second that toppled the ports on this host. The runs here begin with 13 idle seconds.
 - TLS had nothing left to give. It already uses X25519, a P-256 key, no tickets and one write for its flight.
 
 ## Not tried
 
 - Huge pages for the program's code. They cut a miss in the TLB from 61 to 9 ns here, but need a linker flag and a kernel that few servers have. They would mostly help nine processes on one core.
-- One single-threaded runtime for each core. Tokio wakes a sibling three or four times a member, which is about 5%.
+- Sending the members of a server that is short of files to one with room. They make two connections each, as they did before.
 - Checking presences together, which would save about 20 µs.
 - Rustls's unbuffered interface, which would take 4 KiB off a resting connection.
 

@@ -52,9 +52,9 @@ const VISIT_BYTES: usize = 3000 + OPENING_BYTES + LOOK_UP_BYTES + RECEIPT_BYTES 
 const WAIT: Duration = Duration::from_millis(1);
 /// A real visit costs this many times the one here, which has warm caches and no ledger. This and the next two were
 /// measured on real nodes: see journal/preflights-members-a-second.md.
-const REAL_VISIT: f64 = 1.8;
+const REAL_VISIT: f64 = 2.2;
 /// Every node checks, orders and stores every ballot and presence. That costs as much as so many visits here.
-const VISITS_PER_BALLOT: f64 = 0.24;
+const VISITS_PER_BALLOT: f64 = 0.28;
 /// A board that makes blocks without pause costs as much as so many of them a second, however few ballots it has.
 const BOARDS_VISITS_A_SECOND: f64 = 300.0;
 /// The share of the cores that can be used before members wait.
