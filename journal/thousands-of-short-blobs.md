@@ -33,6 +33,7 @@ The machines were busy, and not with arithmetic. So each needs less to do.
 ## What changed
 
 The host's other work moved a run's CPU by up to 1.6 times. So **no change was timed by itself,** and each figure is that code's part of the profile, before and after.
+The later profiles were unwound by frame pointers, which gives a system call no caller. So the lab's delays look smaller in them than they are.
 
 | change | its part, s |
 |---|---|
