@@ -20,4 +20,6 @@ A finished handshake with no request therefore kept the 10 s. That lost a ballot
 
 **Looked at again. No fix is possible in the node.** A caller whom a proxy drops sends the node nothing, so a node behind a proxy that drops a few is in the very state of one that has a few callers fewer. It can only sample, and its own calls do: ten a second from the close on, any failure of which makes it busy. They notice a proxy that drops one caller in a hundred within a closing period of a minute, 19 times in 20. They cannot notice one that drops by address. Members whose pages had got through before are missed by their presence, and the others try every server again for half the closing period.
 
+The 30 s of the shipped nginx are our choice. A longer time would let idle callers hold its places longer, and a page has given that request up by then. We have not tried another.
+
 **No test shows it.** It is the proxy's fault that the node cannot see.
