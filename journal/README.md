@@ -147,6 +147,17 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [a-longer-closing-period](a-longer-closing-period.md): a twelfth of the window saves a member who is cut off alone, and what it costs
 - [ready-rests-on-the-peers](ready-rests-on-the-peers.md): a node is ready only if it holds what its peers name
 - [played-limits](played-limits.md): each documented limit is one that has been played
+- [a-cheaper-check-of-ones-own-proof](a-cheaper-check-of-ones-own-proof.md): a cheaper check of one's own proof
+- [browsers-on-separate-machines](browsers-on-separate-machines.md): browsers on separate machines
+- [callers-who-have-gone](callers-who-have-gone.md): callers who have gone
+- [large-writes-at-a-pace](large-writes-at-a-pace.md): large writes at a pace, and fewer operations for a block
+- [notes-of-writes](notes-of-writes.md): notes of writes
+- [one-server-proves-the-opening](one-server-proves-the-opening.md): one server proves the opening
+- [one-way-to-change-a-row](one-way-to-change-a-row.md): one way to change a row
+- [players-as-browsers](players-as-browsers.md): players as browsers
+- [preflights-members-a-second](preflights-members-a-second.md): preflight's figure for members a second
+- [thousands-of-short-blobs](thousands-of-short-blobs.md): thousands of short blobs
+- [what-a-member-costs-the-port](what-a-member-costs-the-port.md): what a member costs the public port
 
 ## Trade-offs, measured
 
@@ -650,7 +661,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [698](bugs/bug-698-on-a-full-disk-the-chair-is.md), fixed: on a full disk the chair is told that a call failed, while the vote is open and cannot be shown or closed
 - [699](bugs/bug-699-a-meetings-letter-for-one-motion.md), fixed: a letter that was reissued during a meeting was for one motion
 - [700](bugs/bug-700-an-officers-draft-stops-every-motion-and.md), fixed: an officer's draft stops every motion and election of an approved meeting
-- [701](bugs/bug-701-mail-on-a-full-disk.md), fixed in part: on a full disk, each run of `mail` sent the same members their code again
+- [701](bugs/bug-701-mail-on-a-full-disk.md), fixed: on a full disk, each run of `mail` sent the same members their code again
 - [702](bugs/bug-702-an-embargo-missing-from-the-mail.md), fixed: the mail did not say when an embargoed result is due
 - [703](bugs/bug-703-after-an-abort-submit-says-that-the.md), fixed: after an abort, `submit` says that the void ballot "stands"
 - [704](bugs/bug-704-submit-url-gives-up-at-once-if.md), fixed: `submit --url` gives up at once if its node is restarting
@@ -921,7 +932,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [920](bugs/bug-920-roles-by-title.md), fixed: a refusal's example reversed the motion
 - [933](bugs/bug-933-void-codes-in-a-folder.md): a folder from `--out` kept a void code
 - [1120](bugs/bug-1120-a-senders-own-backlog.md), fixed in part: ballots that waited at their sender missed the cutoff
-- [1251](bugs/bug-1251-a-restart-forgets-a-backlog.md), fixed in part: a server that restarted forgot a sender's backlog
+- [1251](bugs/bug-1251-a-restart-forgets-a-backlog.md), fixed: a server that restarted forgot a sender's backlog
 - [1150, 1220, 1221, 1250](bugs/bug-1220-small-mends-before-0-6-0.md), fixed: the form for a withdrawal, an unreadable manifest, a void proxy's words, and a race in `approve`
 - [883](bugs/bug-883-a-footer-among-cells-that-differ.md), fixed: a page's footer revokes member 1, if the list's other cells all differ
 - [888](bugs/bug-888-a-mailing-to-a-later-namesake.md), fixed: a mailing sends the code of a later namesake's slot
@@ -929,7 +940,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [890](bugs/bug-890-unready-in-a-third-federation.md), fixed: a restored node turned unready when it joined a third federation
 - [891](bugs/bug-891-a-vote-far-ahead.md), fixed: a vote that lay far ahead turns off the guard of bug 881
 - [892](bugs/bug-892-a-revoked-slip-hides-a-namesake.md), fixed: a revoked slip hides a live namesake
-- [911](bugs/bug-911-browsers-past-capacity.md), open: browsers past capacity
+- [911](bugs/bug-911-browsers-past-capacity.md), fixed in part: browsers past capacity
 - [1252](bugs/bug-1252-a-replaced-round-comes-back.md), open: a replaced round is served again
 - [1300](bugs/bug-1300-a-small-backlog.md), fixed: a listed sender with a small backlog lost timely ballots
 - [1301](bugs/bug-1301-no-presence-in-a-long-vote.md), fixed: pages sent no presence in a chair's long vote
@@ -961,7 +972,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [1347](bugs/bug-1347-marks-that-nobody-signed.md), open: marks for paper that nobody signed
 - [1348](bugs/bug-1348-a-correction-stopped-the-chair.md), fixed: a correction stopped the chair, and `invite`
 - [1349](bugs/bug-1349-false-words-in-reports-and-pages.md), fixed in part: reports and pages said false things beside a right result
-- [1350](bugs/bug-1350-a-holder-on-paper.md), open: a holder who takes a paper ballot
+- [1350](bugs/bug-1350-a-holder-on-paper.md), fixed in part: a holder who takes a paper ballot
 - [1360](bugs/bug-1360-a-copy-of-the-form-for-each-region.md), fixed: every region's track held its own copy of the candidates' statements
 - [1361](bugs/bug-1361-a-crowd-and-a-long-manifest.md), fixed in part: fifty members kept each other from a long manifest
 - [1362](bugs/bug-1362-sizing-the-record-for-each-blob.md), fixed: copying a record cost the square of the regions
@@ -969,8 +980,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [1364](bugs/bug-1364-a-node-at-rest-parsed-every-manifest.md), fixed: a node at rest parsed every manifest every few seconds
 - [1365](bugs/bug-1365-what-preflight-did-not-count.md), fixed in part: rounds took up to seven times the memory that `preflight` gave
 - [1366](bugs/bug-1366-a-short-vote-after-many-changes.md), fixed in part: after many changes to the roll, a chair's short vote never opened
-- [1367](bugs/bug-1367-a-restarted-server-does-not-mix.md), open: a restarted server that does not mix
-- [1368](bugs/bug-1368-early-work-on-slow-disks.md), open: early work on slow disks
+- [1367](bugs/bug-1367-a-restarted-server-does-not-mix.md), fixed: a restarted server that does not mix
+- [1368](bugs/bug-1368-early-work-on-slow-disks.md), fixed: early work on slow disks
 - [1380](bugs/bug-1380-a-short-vote-log-passed-for-sound.md), fixed in part: a vote log that had lost its last records passed for sound
 - [1381](bugs/bug-1381-lapsed-notices-ended-an-open-vote.md), fixed: lapsed notices of giving up let a successor end an open vote
 - [1382](bugs/bug-1382-a-newcomer-could-not-be-restored.md), fixed: a body that joined in a change of bodies never rejoined after a restore
@@ -982,25 +993,25 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [1388](bugs/bug-1388-a-stopped-board-named-nobody.md), fixed: on a stopped board, nodes blamed their own disks or logged nothing
 - [1389](bugs/bug-1389-damage-that-was-never-mended.md), fixed: a missing key, a damaged proposal and damaged signatures were never mended
 - [1390](bugs/bug-1390-four-small-faults-of-a-node.md), fixed: four small faults of a node
-- [1401](bugs/bug-1401-missing-members-return-late.md), open: missing members who return after the wait
-- [1403](bugs/bug-1403-a-code-just-issued.md), open: a ballot under a code that was just issued
+- [1401](bugs/bug-1401-missing-members-return-late.md), fixed in part: missing members who return after the wait
+- [1403](bugs/bug-1403-a-code-just-issued.md), fixed: a ballot under a code that was just issued
 - [1405](bugs/bug-1405-a-take-over-loses-addresses.md), fixed in part: a take-over loses confirmed addresses
 - [1406](bugs/bug-1406-a-second-successor-after-restores.md), open: old nodes that were all restored signed a second successor
 - [1407](bugs/bug-1407-one-liar-lists-a-refused-change.md), open: one lying node can put a refused change on a successor's list
-- [1408](bugs/bug-1408-submit-took-the-leavers-round.md), fixed in part: `submit` took the old round from bodies that had left
-- [1409](bugs/bug-1409-a-stale-desk-and-a-gone-board.md), open: a stale desk and a board that is gone
+- [1408](bugs/bug-1408-submit-took-the-leavers-round.md), fixed: `submit` took the old round from bodies that had left
+- [1409](bugs/bug-1409-a-stale-desk-and-a-gone-board.md), fixed in part: a stale desk and a board that is gone
 - [1410](bugs/bug-1410-two-spellings-both-vote.md), fixed in part: two spellings of one id both voted
 - [1411](bugs/bug-1411-a-lost-record-was-promised-again.md), fixed in part: `fetch` promised a remix that could never come
 - [1412](bugs/bug-1412-letters-after-a-take-over.md), fixed: waiting letters kept void codes after a take-over, or never came back
-- [1413](bugs/bug-1413-two-desks-of-one-name.md), open: two desks of one name
-- [1414](bugs/bug-1414-slips-in-a-list.md), open: slips in a list that pass
+- [1413](bugs/bug-1413-two-desks-of-one-name.md), fixed in part: two desks of one name
+- [1414](bugs/bug-1414-slips-in-a-list.md), fixed in part: slips in a list that pass
 - [1415](bugs/bug-1415-false-answers-while-not-whole.md), open: two false answers of a node that is not whole
 - [1416](bugs/bug-1416-what-a-page-says-of-the-past.md), open: what a page says of earlier events
 - [1417](bugs/bug-1417-a-look-up-shows-the-past.md), open: a look-up can show the desk the past
 - [1418](bugs/bug-1418-three-servers-and-both-witnesses.md), open: three servers with both witnesses
 - [1419](bugs/bug-1419-a-prover-checks-its-own-work.md), fixed in part: a miscalculated proof and the right one gave away a secret
 - [1421](bugs/bug-1421-pretending-to-be-cut-off.md), open: pretending to be cut off
-- [1422](bugs/bug-1422-one-officer-two-accounts.md), open: one officer with two accounts
+- [1422](bugs/bug-1422-one-officer-two-accounts.md), fixed in part: one officer with two accounts
 - [1423](bugs/bug-1423-an-invented-parent.md), open: an invented parent register
 - [1424](bugs/bug-1424-proxies-that-nobody-gave.md), open: proxies that nobody gave
 - [1425](bugs/bug-1425-secrets-that-stay.md), open: secrets that outlive their round
@@ -1013,7 +1024,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [1433](bugs/bug-1433-servers-that-cannot-call-themselves.md), open: servers that cannot reach their own address
 - [1434](bugs/bug-1434-a-lock-file-panicked-the-library.md), fixed in part: the consensus library's lock file caused a panic
 - [1435](bugs/bug-1435-a-cutoff-that-moves-with-few-faults.md), open: a cutoff that moves with few faults
-- [1436](bugs/bug-1436-a-later-votes-capacity.md), open: a later vote's capacity
+- [1436](bugs/bug-1436-a-later-votes-capacity.md), fixed: a later vote's capacity
 - [1437](bugs/bug-1437-the-organiser-cancels-a-round.md), open: the organiser cancels an approved round
 - [1438](bugs/bug-1438-silence-names-nobody.md), open: silence names nobody
 - [1439](bugs/bug-1439-early-work-is-dropped.md), open: early work that is dropped
@@ -1036,16 +1047,16 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [1467](bugs/bug-1467-small-faults-of-the-console.md), fixed: a proxy's error page on the projector, and two consoles with one cookie
 - [1481](bugs/bug-1481-a-lapsed-certificate-at-the-close.md), fixed in part: servers whose certificates had lapsed gave their word, and a timely ballot was lost
 - [1482](bugs/bug-1482-a-restored-node-refused-to-start.md), fixed: after the upgrade, a restored node refused to start again
-- [1483](bugs/bug-1483-an-upgrade-beside-an-open-round.md), fixed in part: an upgrade went ahead beside an open round that the body had not approved
+- [1483](bugs/bug-1483-an-upgrade-beside-an-open-round.md), fixed: an upgrade went ahead beside an open round that the body had not approved
 - [1484](bugs/bug-1484-alerts-for-a-lost-round.md), fixed: after a lost board, three alerts paged for good
 - [1485](bugs/bug-1485-preflight-and-the-served-certificate.md), fixed: `preflight` vouched for a certificate that the node did not serve
 - [1486](bugs/bug-1486-three-faults-of-watching-a-node.md), fixed in part: a silent alert, a wrong step in the guide, and a damaged blob in a cache
-- [1500](bugs/bug-1500-the-next-vote-waits-for-the-period.md), open: a vote that follows another closely opens late
+- [1500](bugs/bug-1500-the-next-vote-waits-for-the-period.md), fixed: a vote that follows another closely opens late
 - [1501](bugs/bug-1501-the-screen-after-the-close.md), fixed: the new screen after the close said too much
 - [1502](bugs/bug-1502-a-void-receipt-while-no-server-answers.md), fixed: a void receipt was shown while no server answered
-- [1503](bugs/bug-1503-behind-an-aborted-vote.md), open: a vote that waited behind an aborted one closes hours late
-- [1506](bugs/bug-1506-a-holders-ballot-on-a-shared-device.md), open: a shared browser mixes up a holder and a giver
-- [1507](bugs/bug-1507-a-holders-receipts-stay.md), open: a holder's other receipts stay
+- [1503](bugs/bug-1503-behind-an-aborted-vote.md), fixed: a vote that waited behind an aborted one closes hours late
+- [1506](bugs/bug-1506-a-holders-ballot-on-a-shared-device.md), fixed: a shared browser mixes up a holder and a giver
+- [1507](bugs/bug-1507-a-holders-receipts-stay.md), fixed: a holder's other receipts stay
 - [1508](bugs/bug-1508-struck-out-during-restarts.md), open: members who are struck out while servers restart hold the seal
 - [1521](bugs/bug-1521-a-leavers-id.md), fixed: a leaver's id gave a member a second vote
 - [1522](bugs/bug-1522-a-new-holder-after-a-take-over.md), fixed: after a take-over, an id's new holder got a second vote
@@ -1063,11 +1074,11 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [1534](bugs/bug-1534-a-kill-empties-a-folder.md), fixed: a kill emptied a folder of waiting letters
 - [1535](bugs/bug-1535-two-names-one-mailbox.md), fixed: two spellings of an id with one mailbox both voted
 - [1540](bugs/bug-1540-the-console-overruled-a-title.md), fixed: the console let "Against" count as for
-- [1541](bugs/bug-1541-a-close-voids-a-local-question.md), open: a chair's close voids a constituency's own questions, with no warning
+- [1541](bugs/bug-1541-a-close-voids-a-local-question.md), fixed: a chair's close voids a constituency's own questions, with no warning
 - [1542](bugs/bug-1542-paper-hid-the-missing-room.md), fixed: any paper total hid that the room's totals were missing
 - [1543](bugs/bug-1543-the-projector-kept-an-error.md), fixed: the projector kept an error after the totals were mended
-- [1544](bugs/bug-1544-result-awaits-paper-that-cannot-come.md), open: `parmix result` awaits paper from outside the electorate
-- [1560](bugs/bug-1560-a-copy-goes-stale-after-it-signs.md), open: a copy of the desk that goes stale after it has proposed is in charge on the successor
+- [1544](bugs/bug-1544-result-awaits-paper-that-cannot-come.md), fixed: `parmix result` awaits paper from outside the electorate
+- [1560](bugs/bug-1560-a-copy-goes-stale-after-it-signs.md), fixed: a copy of the desk that goes stale after it has proposed is in charge on the successor
 - [1561](bugs/bug-1561-not-running-passed-for-an-answer.md), fixed: "not running that register" passed for an answer
 - [1562](bugs/bug-1562-a-torn-log-passed-for-damage.md), fixed: a power cut made `known` look damaged
 - [1563](bugs/bug-1563-unready-for-a-register-it-had-left.md), fixed: a node was unready for a vote on a register that it had left
@@ -1079,4 +1090,31 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [1536](bugs/bug-1536-an-address-between-two-imports.md), fixed: an address that came by one import and left by the next gave a second vote
 - [1545](bugs/bug-1545-one-liar-forged-the-votes-by-weight.md), fixed: one lying server could forge the votes by weight on a member's page
 - [1564](bugs/bug-1564-a-trial-start-ended-the-check.md), fixed: one trial start ended the check for an open round of 0.5.0
-- [1565](bugs/bug-1565-a-removed-successor-passes-for-stillborn.md), open: a successor that ran and was removed passes for one that never ran
+- [1565](bugs/bug-1565-a-removed-successor-passes-for-stillborn.md), fixed: a successor that ran and was removed passes for one that never ran
+- [1600](bugs/bug-1600-a-holders-next-ballot.md), fixed: one liar hid a withdrawal from a holder's next ballot
+- [1670](bugs/bug-1670-against-the-motion-as-the-option-for.md), fixed: the console took "Against the motion" as the option for
+- [1691](bugs/bug-1691-a-maiden-name-gave-a-second-vote.md), fixed: a maiden name gave a second vote
+- [1692](bugs/bug-1692-a-refused-request-took-effect.md), fixed: a request that the console called refused took effect
+- [1693](bugs/bug-1693-a-newcomer-inherited-a-mailbox.md), fixed: a newcomer inherited the last holder's mailbox, or their mark for paper
+- [1694](bugs/bug-1694-an-address-that-add-replaced.md), fixed: an address that `add` had replaced gave a second vote
+- [1695](bugs/bug-1695-a-relatives-row.md), fixed: a relative's row took a member's code
+- [1696](bugs/bug-1696-an-address-under-other-headings.md), fixed: two spellings of an id at one address both got a vote
+- [1697](bugs/bug-1697-an-import-after-a-take-over.md), fixed: after a take-over, an import undid amendments of a member who had been added again
+- [1698](bugs/bug-1698-a-mended-row-was-a-members.md), fixed: a late row was mended into a member's, with no word
+- [1699](bugs/bug-1699-a-node-that-missed-an-old-vote.md), fixed: a node that missed a vote of 0.5.0 never started again
+- [1700](bugs/bug-1700-a-list-confirmed-itself.md), fixed: a merge and an import settled a conflict, with nobody asked
+- [1701](bugs/bug-1701-a-certificate-that-has-yet-to-begin.md), fixed: `preflight` passed a certificate that had yet to begin
+- [1702](bugs/bug-1702-a-waiting-request-after-a-take-over.md), fixed: after a take-over, a waiting request revoked the id's next holder
+- [1703](bugs/bug-1703-a-name-that-0-6-0-amended.md), fixed: a name that 0.6.0 had amended gave a second vote
+- [1704](bugs/bug-1704-the-conversion-forgot-a-mailbox.md), fixed: the conversion forgot a mailbox that `amend` had replaced
+- [1721](bugs/bug-1721-a-lost-file-lifted-a-later-hold.md), fixed: the lost desk's own file lifted the hold on a later amendment
+- [1722](bugs/bug-1722-a-loss-that-left-no-memory.md), fixed: an address that the lost desk had put back was not held
+- [1723](bugs/bug-1723-a-note-cancelled-a-hold.md), fixed: a held member's import cancelled the hold at the next take-over
+- [1724](bugs/bug-1724-a-respelt-name-vouched.md), fixed: a respelling of the leaver's name vouched for a lost newcomer
+- [1725](bugs/bug-1725-a-new-store-sent-nothing.md), fixed: a store that was made anew from the newest list sent no code
+- [1726](bugs/bug-1726-a-part-of-an-address.md), fixed: a part of a postal address lifted the hold on all of it
+- [1727](bugs/bug-1727-a-sealed-round-that-was-given-up.md), fixed: old nodes refused to hold again a sealed round that they had given up
+- [1728](bugs/bug-1728-a-chairs-vote-that-waited.md), fixed: a chair's vote that waited behind another was aborted unopened
+- [1729](bugs/bug-1729-a-late-members-move-was-dropped.md), fixed: a late member's imported move was dropped
+- [1730](bugs/bug-1730-a-late-id-given-twice.md), fixed: a late id that a lost desk had given twice sent a code to its first holder
+- [1731](bugs/bug-1731-a-reissue-during-the-hold.md), fixed: `reissue` handed a code over with no word while nobody was to get one
