@@ -5,7 +5,7 @@
 
 use std::{cell::RefCell, collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use futures::{StreamExt, stream::FuturesUnordered};
 use hyper::StatusCode;
 use parmix_api::{Assured, register::Opening};
@@ -38,6 +38,8 @@ enum Said {
     Opened,
     /// It has not.
     Earlier { stage: u32, news: u8 },
+    /// It is an error, such as a proxy's. Like any answer, that ends the calling of one server at a time.
+    Nothing,
 }
 
 /// Where a page that has just loaded keeps the first standing that comes with an opening, and whose word that is.
@@ -123,6 +125,7 @@ async fn follow(page: &Page<'_>, server: ServerId, mut said: Option<Said>) -> Re
             Some(Said::Earlier { stage, news }) => {
                 ask_in_time(page, server, Some((stage, news))).await?
             }
+            Some(Said::Nothing) => bail!("it gives no answer"),
             Some(said) => return Ok(said),
         });
     }
@@ -155,7 +158,9 @@ async fn ask(
     if reply.status == StatusCode::NOT_FOUND {
         return Ok(Said::Earlier { stage: 0, news: Opening::ENDED });
     }
-    ensure!(reply.status == StatusCode::OK, "it gives no answer");
+    if reply.status != StatusCode::OK {
+        return Ok(Said::Nothing);
+    }
     let opening: Opening = serde_json::from_slice(&reply.body)?;
     if opening.round != round.id() {
         return Ok(Said::Earlier { stage: opening.stage, news: opening.news });

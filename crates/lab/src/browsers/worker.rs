@@ -42,6 +42,8 @@ use crate::{
 
 /// How long a member looks at the review before pressing Cast.
 const REVIEW_MS: i64 = 5000;
+/// The same for one who is late. The page takes no tap in a screen's first second.
+const LEAST_REVIEW_MS: i64 = 1000;
 /// How long a member leaves the page open once it has an outcome, and with it any connections.
 pub const LINGER: Duration = Duration::from_secs(10);
 
@@ -258,12 +260,13 @@ impl Worker {
     /// says that the bytes are sent.
     async fn prepare(&self, page: &Page<'_>, member: &Attendee, at_ms: i64, sent_ms: &mut f64) {
         let site = &self.site;
-        let [review_at, cast_at] =
+        let [review_at, mut cast_at] =
             [at_ms - REVIEW_MS.min(self.job.think_ms / 2), at_ms].map(|ms| site.after_open(ms));
         let (first, enclosed) = arrive(page).await;
         page.first.set(first);
         fetch_manifest(page).await;
         page.has_round.send_replace(true);
+        let is_late = Instant::now() >= review_at;
         // The member waits for no look-up, and each gives way to the next.
         let look_up_until = async |occasion, screen, until| {
             if Instant::now() < until {
@@ -276,6 +279,11 @@ impl Worker {
         };
         let arrival = look_up_until(Occasion::Arrival(enclosed), Screen::Ballot, review_at);
         tokio::join!(fetch_key(page), arrival);
+        // A member whom the servers have kept waiting still reviews. One who came before the opening casts on time.
+        if is_late && at_ms >= self.job.think_ms {
+            let least = Duration::from_millis(LEAST_REVIEW_MS.min(self.job.think_ms / 2) as u64);
+            cast_at = cast_at.max(Instant::now() + least);
+        }
         let here = member.credential.as_ref().and_then(|it| first_presence(page, it));
         member.told_at.set(here.is_some().then(Instant::now));
         look_up_until(Occasion::Review(here), Screen::Review, cast_at).await;
