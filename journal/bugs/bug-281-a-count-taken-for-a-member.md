@@ -18,6 +18,8 @@ A list of exceptions in `round.toml` was the other way, but a block with 200 fla
 
 **Still open on 2027-01-10.** A footer or a hidden row is taken for a member if the stated `member_count` happens to fit. Expected to fail: `bug_281_*`.
 
-**Why no fix is possible.** In that case an export has lost its last member, and ends in the footer `2027,Annual Register`. Another society has the very same file and count, and its member 2027 is a firm called Annual Register. The program gets the same bytes from both, so it must wrong one of them.
-We looked again at refusing every doubtful row, where `propose` now warns. That brings back the first half of this bug, since `Flat 5` then has no way in, and still misses this footer. Hidden rows are no different: a sheet that is left filtered hides true members, and the count is then the only evidence, and says that they belong.
+**Why no fix is possible for a footer.** In that case an export has lost its last member, and ends in the footer `2027,Annual Register`. Another society has the very same file and count, and its member 2027 is a firm called Annual Register. The program gets the same bytes from both, so it must wrong one of them.
+We looked again at refusing every doubtful row, where `propose` now warns. That brings back the first half of this bug, since `Flat 5` then has no way in, and still misses this footer.
 Only a second list of the ids, from another source, could tell. Whoever has one can compare the two.
+
+**Left to try for a hidden row.** A workbook says which rows are hidden, so `propose` could refuse them. Showing or deleting them wrongs nobody, though a sheet that is left filtered hides true members too.
