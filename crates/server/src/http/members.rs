@@ -9,9 +9,9 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use hex::FromHex;
-use parmix_api::{HalfState, NoBallot, Voting};
+use parmix_api::{NoBallot, Voting};
 use parmix_crypto::MemberId;
-use parmix_protocol::{Place, assurance::Nonce, outcome::Candidate};
+use parmix_protocol::assurance::Nonce;
 use tokio::time::timeout;
 
 use super::{
@@ -19,6 +19,7 @@ use super::{
     openapi::Binary,
     opening::{assure, receipt_in_hex},
     presence,
+    standing::{Found, find},
 };
 use crate::Node;
 
@@ -73,40 +74,6 @@ pub(super) async fn member(
         }
     }
     Ok((StatusCode::NOT_FOUND, Json(answer)).into_response())
-}
-
-/// What the board holds of a member.
-pub(super) enum Found {
-    Ballot(Place),
-    /// Their standing, without any proof.
-    Nothing(Box<NoBallot>),
-}
-
-pub(super) fn find(node: &Node, member: MemberId) -> Result<Found, Unavailable> {
-    // Take the snapshot before looking for the ballot. An answer of "closed" then means that the ballot was still
-    // missing after the seal.
-    let progress = node.ledger.snapshot().progress;
-    if let Some(place) = node.ledger.place_of(member).map_err(|_| BUSY)? {
-        return Ok(Found::Ballot(place));
-    }
-    let voting = if progress.closed() {
-        Voting::Closed
-    } else if progress.opening().is_none() {
-        Voting::NotOpen
-    } else {
-        Voting::Open
-    };
-    let own = progress.round().constituencies().of(member);
-    let on_ballot = |it: &&Candidate| it.constituency.is_none() || it.constituency == own;
-    Ok(Found::Nothing(Box::new(NoBallot {
-        voting,
-        halves: progress.credentials().halves(member).map(HalfState::from).collect(),
-        now_ms: node.clock.now_ms(),
-        extension: node.ledger.extension(),
-        opened: None,
-        withdrawn: progress.withdrawn().iter().filter(on_ballot).copied().collect(),
-        assured: None,
-    })))
 }
 
 /// The opening is final a block after its time. The first rush would take "not open" to every other server.

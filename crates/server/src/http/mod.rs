@@ -18,6 +18,7 @@ mod machine;
 mod members;
 mod metrics;
 mod monitoring;
+mod news;
 mod on_disk;
 mod openapi;
 mod opening;
@@ -31,6 +32,7 @@ mod register_routes;
 mod results;
 mod shortcuts;
 mod site;
+mod standing;
 mod trouble_log;
 mod turnout;
 

@@ -29,17 +29,15 @@ use parmix_protocol::{
     register::Fact,
 };
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
 use super::{
     BUSY, Origin, Site, Unavailable,
-    members::{Found, find},
+    news::News,
     openapi::JSON,
     problem,
     register::{RegisterApi, Shared},
+    standing::{Found, find},
 };
 use crate::{
     Error, Node,
@@ -58,37 +56,6 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const NO_STORE: [(header::HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
 /// A header, since a meeting can end before its first vote, when the answer is a 404.
 const MEETING_OVER: [(&str, &str); 1] = [("parmix-meeting", "over")];
-
-/// The latest news, once a round has opened.
-#[derive(Default)]
-pub(super) struct Openings(watch::Sender<Option<News>>);
-
-/// One piece of news, with the JSON of each form in which it is asked for.
-struct News {
-    /// The opening's stage, and how far its round has come.
-    reached: (u32, u8),
-    round: RoundId,
-    /// That round's node, while it is in memory.
-    node: Weak<Node>,
-    without_receipt: Bytes,
-    with_receipt: Bytes,
-    with_enclosed: Bytes,
-}
-
-impl Openings {
-    fn publish(&self, opening: &Opening, node: Weak<Node>) {
-        let json = |opening: &Opening| serde_json::to_vec(opening).unwrap_or_default().into();
-        let plain = Opening { enclosed: None, ..opening.clone() };
-        self.0.send_replace(Some(News {
-            reached: (opening.stage, opening.news),
-            round: opening.round,
-            node,
-            with_enclosed: json(opening),
-            with_receipt: json(&plain),
-            without_receipt: json(&Opening { receipt: None, ..plain }),
-        }));
-    }
-}
 
 /// Makes the news of each round that opens, until the next one does.
 pub(super) async fn follow(api: Arc<RegisterApi>, site: Arc<Site>) -> Result<(), Error> {

@@ -29,8 +29,8 @@ use super::{
     cached::{File, Kept, Lifetime, Reader},
     certified::Certifier,
     intake::{LONGEST_WAIT, UNDECIDED},
+    news::Openings,
     openapi::Binary,
-    opening::Openings,
     problem,
     range::Wanted,
 };
