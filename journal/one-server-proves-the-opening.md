@@ -81,12 +81,14 @@ Members who think for 70 s made 1.01 connections at 300 a second, since the port
 - T liars and one honest server that is behind without knowing it can prove an old state. That was so with T + 1 answers too, but there the member's order chose the servers, and here the liars do.
 - A node of 0.6.0 signs no chair's close, so it can be the honest signer of a proof that leaves one out. A page goes on to T + 1 servers wherever a chair can close, and hears of it a round trip later. Such a node also ignores a look-up's presence, and hears the next after 5 s.
 - An address in debt gets no manifest or key enclosed, so that a flood gets no long answers. A hall behind one address fetches them as before, until its first ballots have paid.
+- A member of the lab whom an overload keeps waiting reviews for 1 s and casts. A real one would think first, and need the connection for that long.
 - The lab's review lasts 5 s, so its members send one presence. Real ones send one more for each further 5 s.
 
 ## What went wrong
 
 - The page's build shortened the name `manifest`, which no answer had used before. The unit tests passed, and the built page fetched the manifest that it had been sent. A browser test that counts requests found it.
 - The lab's pages did not wait for an opening: they took a 404 and went on. They now hold T + 1 requests, as real ones do. A benchmark whose first members come early therefore measures a rush at the opening, with 5.0 connections a member.
+- At first such a late member sent the ballot with no look-up or presence, and a 503 did not make the lab ask T + 1. Both flattered an overload, and a reader of the tests found both.
 - The 280 a second of 0.6.0's "later vote" was measured with `--repeat 2`, which is a meeting, and without the manifest or the key. `--later-vote` plays the real one, and [a patch](patches/a-later-vote-on-0.6.0.patch) makes 0.6.0's lab do so.
 - With four cores shared by eight jobs, the lab once hedged a ballot in `generator.test.ts`, and the case of bug 682 with nginx once lost ballots while its nodes logged that they stood still. We put both down to the host, and did not prove that.
 

@@ -30,7 +30,8 @@ class Vote(Hall, Relayed):
         try:
             while head := await reader.readuntil(b"\r\n\r\n"):
                 length = re.search(rb"(?i)content-length: (\d+)", head)
-                yield head + await reader.readexactly(int(length[1]) if length else 0)
+                # The standing then comes by a look-up, which a liar can answer.
+                yield re.sub(rb"&member=\d+", b"", head) + await reader.readexactly(int(length[1]) if length else 0)
         except asyncio.IncompleteReadError:
             return
 
@@ -42,7 +43,8 @@ class Vote(Hall, Relayed):
         if asked.index(name) >= self.liars.get(phone, 0):
             return None
         look_up, ballot = self.lies[phone]
-        lie = ballot if b"/v1/submissions" in request else look_up if re.search(rb"/v1/(members/|opening)", request) else None
+        is_spoilt = b"/v1/members/" in request or (b"/v1/opening" in request and phone.endswith("at the opening too"))
+        lie = ballot if b"/v1/submissions" in request else look_up if is_spoilt else None
         if lie == "silent":
             await asyncio.sleep(DAY)
         if lie == "reset":
@@ -58,7 +60,7 @@ with Vote() as vote:
     unused = f"{vote.path('vote')}/v1/members/{slot['2']}?nonce={'07' * 16}"
     plain = json.loads(until("assurances", lambda: b'"assured"' in (body := vote.ask("n0", unused)[1]) and body))
     half = plain["halves"][0]
-    # What a liar answers to a look-up or a question for the opening, and to a ballot. With None it passes on the node's answer.
+    # What a liar answers to a look-up, and to a ballot. With None it passes on the node's answer.
     lies = {
         "silent": ("silent", "silent"),
         "silent at the ballot": (None, "silent"),
@@ -97,6 +99,11 @@ with Vote() as vote:
             name = f"{liars} {lie}"
             vote.lies[name], vote.liars[name] = answers, liars
             confirm(name, *review(name))
+
+    for lie in "silent", "resets", "another's receipt", "come back in a minute", "gone", "closed":
+        name = f"3 {lie}, at the opening too"
+        vote.lies[name], vote.liars[name] = lies[lie], 3
+        confirm(name, *review(name))
 
     at_review = review("killed")
     vote.stop(until("the look-up", lambda: vote.asked.get("killed"))[0])

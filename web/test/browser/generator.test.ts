@@ -35,6 +35,9 @@ const [PROMPT_MS, PROMPT_RECEIPT_MS] = [DELAY_MS - 50, DELAY_MS + 250];
 const [large, small] = [new Cluster(), new Cluster()];
 /** The one on which the present test votes. */
 let cluster: Cluster;
+/** Whether its member reviews until a presence has been renewed, at 5 s or after that has failed at 7 s. */
+let isLongReview = false;
+const LONG_REVIEW_MS = 9_500;
 
 before(async () => {
   const round = { servers: SERVERS, witnesses: [], tolerate: 1, tls: true };
@@ -61,7 +64,8 @@ async function newTaps(t: TestContext, silenceOf?: (server: number) => Silence |
 }
 
 /** A person reads the review for longer than its look-up takes. That of the arrival comes with the opening. */
-const isLastBeforeCast = (url: string) => url.includes("/v1/members/");
+const isLastBeforeCast = (url: string) =>
+  url.includes(isLongReview ? "/v1/presence" : "/v1/members/");
 
 async function openInChromium(t: TestContext, taps: Tap[], script?: string) {
   const rules = taps.map(
@@ -137,6 +141,7 @@ async function labVotes(
     loss_percent: 0,
     think_ms,
     later_vote,
+    review_ms: isLongReview ? LONG_REVIEW_MS : null,
     earliest_ms: -PATIENCE_MS,
     last_cutoff_ms: at_ms + PATIENCE_MS,
     keep_receipts: false,
@@ -154,11 +159,13 @@ async function labVotes(
 }
 
 type Votes = (t: TestContext, taps: Tap[], script: string) => Promise<number | void>;
-const inLab: Votes = (t, taps) => labVotes(t, taps);
+const inLab: Votes = (t, taps) => labVotes(t, taps, isLongReview ? 2 * LONG_REVIEW_MS : undefined);
 
 /** For each server, what each connection to it offered and asked. */
 async function trace(t: TestContext, votes: Votes, silence?: Silence) {
   const taps = await newTaps(t, (server) => (server === FIRST ? silence : undefined));
+  isLongReview = silence === "at the presence";
+  t.after(() => void (isLongReview = false));
   const castAtMs = await votes(t, taps, patience(cluster.origins[FIRST]!, silence));
 
   const firstBallot = (among: Tap[]) =>
@@ -193,6 +200,7 @@ const CASES: [Cluster, string, Silence | undefined, number][] = [
   [large, "when that server resets every connection", "resets", 3],
   [large, "when that server swallows the ballot", "at the ballot", 2],
   [large, "when that server falls silent at the review", "at the review", 2],
+  [large, "when that server falls silent during a long review", "at the presence", 2],
   [small, "in a healthy round", undefined, 1],
   [small, "when the member's first server is silent", "always", 2],
   [small, "when that server resets every connection", "resets", 3],
@@ -220,6 +228,16 @@ for (const [roll, when, silence] of CASES) {
     assert.deepEqual(await requestsOf(inLab), await requestsOf(firefoxVotes));
   });
 }
+
+test("after a 503 both ask T+1 other servers at once", async (t) => {
+  cluster = large;
+  for (const votes of [chromiumVotes, inLab]) {
+    const openings = (await trace(t, votes, "busy")).map(
+      (it) => it.flatMap(({ requests }) => requests).filter((line) => /opening/.test(line)).length,
+    );
+    assert.deepEqual(openings, [1, 1, 0, 1]);
+  }
+});
 
 test("in a later vote they ask as a page does that lacks the round's key", async (t) => {
   cluster = large;

@@ -94,7 +94,7 @@ test("a withdrawal that one server proves costs no request, though it denies it 
 test("a withdrawal costs the members of other constituencies no request", async (t) => {
   const { lookUps, vote } = await visit(t, ISLES, {});
   await vote();
-  assert.ok(lookUps() <= 2, `${lookUps()} look-ups`);
+  assert.ok(lookUps() <= 1, `${lookUps()} look-ups`);
 });
 
 test("a false hint of a withdrawal strikes nobody out, and keeps no ballot back", async (t) => {

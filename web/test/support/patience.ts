@@ -6,6 +6,7 @@ import { DELAY_MS, type Silence } from "./tap.ts";
 const SWALLOWED: Partial<Record<Silence, RegExp>> = {
   always: /./,
   "at the ballot": /submissions$/,
+  "at the presence": /^POST /,
   "at the review": /v1.(?!opening)/,
 };
 

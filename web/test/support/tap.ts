@@ -4,9 +4,16 @@ import { once } from "node:events";
 import { type AddressInfo, type Socket, createConnection, createServer } from "node:net";
 import { type TLSSocket, type TlsOptions, connect, createServer as secure } from "node:tls";
 
-/** How a server fails: it never shakes hands, it sheds each connection or all but the first, or it swallows
- * the ballot, or all that follows the opening. One that never shakes hands can be woken. */
-export type Silence = "always" | "resets" | "resets but one" | "at the ballot" | "at the review";
+/** How a server fails: it never shakes hands, it sheds each connection or all but the first, it answers 503, or it
+ * swallows the ballot, all that follows the opening, or all from the first renewal of a presence on. One that never shakes hands can be woken. */
+export type Silence =
+  | "always"
+  | "resets"
+  | "resets but one"
+  | "at the ballot"
+  | "at the review"
+  | "at the presence"
+  | "busy";
 
 export interface Connection {
   atMs: number;
@@ -35,6 +42,8 @@ export interface Tap {
 
 /** Each request but a ballot is held up for this long. A page then takes its hedges for those of a distant server. */
 export const DELAY_MS = 300;
+
+const BUSY = "HTTP/1.1 503 Busy\r\naccess-control-allow-origin: *\r\ncontent-length: 0\r\n\r\n";
 
 let taps = 0;
 
@@ -85,6 +94,8 @@ function carry(client: TLSSocket, node: TLSSocket, { requests }: Connection, sil
   client.on("data", (bytes: Buffer) => {
     const head = /^([A-Z]+) \S*(\/v1\/\S+) HTTP/.exec(bytes.toString("latin1"));
     if (head) requests.push({ atMs: performance.now(), line: `${head[1]} ${head[2]}` });
+    if (silence === "busy") return void client.write(BUSY);
+    if (silence === "at the presence" && !requests.at(-1)?.line.startsWith("GET")) return;
     if (silence === "at the review" && !requests.at(-1)?.line.includes("/v1/opening")) return;
     if (!requests.at(-1)?.line.endsWith("/submissions"))
       setTimeout(() => node.write(bytes), DELAY_MS);

@@ -222,6 +222,7 @@ impl Browsers<'_> {
             round_trip_ms: self.settings.round_trip_ms,
             loss_percent: self.settings.loss_percent,
             think_ms: self.settings.think_ms(),
+            review_ms: None,
             later_vote: self.settings.later_vote,
             last_cutoff_ms: (self.settings.cutoff_ms() + self.settings.auto_extend_ms()) as i64,
             keep_receipts: self.keep_receipts,

@@ -61,6 +61,8 @@ pub struct Job {
     pub round_trip_ms: f64,
     pub loss_percent: f64,
     pub think_ms: i64,
+    /// How long a member looks at the review, if not as usual. A test needs time for a presence to be renewed.
+    pub review_ms: Option<i64>,
     /// Whether the page was built for an earlier vote.
     #[serde(default)]
     pub later_vote: bool,
@@ -260,8 +262,8 @@ impl Worker {
     /// says that the bytes are sent.
     async fn prepare(&self, page: &Page<'_>, member: &Attendee, at_ms: i64, sent_ms: &mut f64) {
         let site = &self.site;
-        let [review_at, mut cast_at] =
-            [at_ms - REVIEW_MS.min(self.job.think_ms / 2), at_ms].map(|ms| site.after_open(ms));
+        let review_ms = self.job.review_ms.unwrap_or(REVIEW_MS).min(self.job.think_ms / 2);
+        let [review_at, mut cast_at] = [at_ms - review_ms, at_ms].map(|ms| site.after_open(ms));
         let (first, enclosed) = arrive(page).await;
         page.first.set(first);
         fetch_manifest(page).await;
@@ -281,7 +283,7 @@ impl Worker {
         tokio::join!(fetch_key(page), arrival);
         // A member whom the servers have kept waiting still reviews. One who came before the opening casts on time.
         if is_late && at_ms >= self.job.think_ms {
-            let least = Duration::from_millis(LEAST_REVIEW_MS.min(self.job.think_ms / 2) as u64);
+            let least = Duration::from_millis(LEAST_REVIEW_MS.min(review_ms) as u64);
             cast_at = cast_at.max(Instant::now() + least);
         }
         let here = member.credential.as_ref().and_then(|it| first_presence(page, it));
