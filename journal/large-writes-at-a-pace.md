@@ -1,4 +1,4 @@
-# Large writes at a pace, and fewer operations for a block
+# Large writes at a pace
 
 2027-01-10. In force. It mends [bug 1368](bugs/bug-1368-early-work-on-slow-disks.md), and follows [two-syncs-a-view](two-syncs-a-view.md).
 
@@ -39,7 +39,6 @@ A checkpoint came every 16 s, and sent 30 MB at once. The early work added 16 sy
 
 - **A pace.** While any round takes ballots, `system/bulk.rs` hands large files to the disk in pieces of 512 KiB, one at a time. A piece that takes 40 ms doubles the pause between pieces, from 8 ms up to 64, and the pause halves every 4 s. A quick disk never has one, and after the seal nothing is paced.
 - **Write-behind.** Every 2 s the inputs, their sorted copies and the hints go the same way. So neither a checkpoint nor the kernel finds much to write.
-- **Room for the proof.** A write of 64 KiB or more to the blocks' file is followed by 8 KiB of zeros. The proof of finality then overwrites, and costs 2 operations for 9. Release 0.6.0 takes those zeros for a torn tail, and drops them.
 - **Shared syncs.** Blobs that are stored together sync their folder once, and the question about the journal syncs nothing.
 
 What is synced, and what waits for it, is unchanged.
@@ -49,10 +48,16 @@ What is synced, and what waits for it, is unchanged.
 | before | 225; 739 ms | 312; 945 ms | 67% | 29.3 s |
 | the pace and write-behind | 227; 323 ms | 290; 443 ms | 67% | 31.3 s |
 | the same again | 183; 252 ms | 252; **953** ms | 73% | 28.0 s |
-| and room for the proof | 181; 246 ms | 218; 359 ms | 57% | 24.2 s |
+| and room for the proof, which was taken out again | 181; 246 ms | 218; 359 ms | 57% | 24.2 s |
 
 The 953 ms came from one spell of a second or two. No sync of any node took over 120 ms in it, and the disks were less busy than usual, so we blame the host. The first twenty seconds of that early work had 346 and 390 ms.
 The builds also differ by others' changes to the mix, so the last column shows only that the pace costs little at this size. We did not part the pace from the write-behind.
+
+## Room for the proof, which was taken out
+
+A write of 64 KiB or more to the blocks' file was followed by 8 KiB of zeros. The proof of finality then overwrote those, and cost 2 operations for 9, which is the last row above.
+But a start cuts the zeros off, and the sweep of damaged files demands that the blocks' file only ever grows. We had thought that no small vote writes 64 KiB at once, and a node that fetches its history does.
+No block was lost. Still, that rule is worth more than a seventh of the operations, and the target is met without them. [The patch](patches/room-for-the-proof.patch) is kept. **So a block costs the operations that it did.**
 
 ## Wrong guesses, and what we did not build
 

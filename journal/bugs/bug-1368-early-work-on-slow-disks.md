@@ -8,7 +8,7 @@
 
 **Cause.** Each receipt waits for several syncs of the board, and those queued behind large writes. A checkpoint synced 30 MB of inputs at once, and the early work synced its blobs as fast as they came.
 
-**Fix.** While a round takes ballots, large writes reach the disk a piece at a time, and back off when a piece stalls. The board also needs fewer operations. [The design](../large-writes-at-a-pace.md) has the figures.
+**Fix.** While a round takes ballots, large writes reach the disk a piece at a time, and back off when a piece stalls. [The design](../large-writes-at-a-pace.md) has the figures.
 
 **What it costs.** On such a disk the early work takes longer, and what is left of it falls after the cutoff.
 

@@ -434,19 +434,6 @@ mod tests {
         (1..).map_while(|height| store.final_block(height).unwrap()).collect()
     }
 
-    #[test]
-    fn the_proof_of_a_large_block_makes_the_file_no_longer_and_outlasts_a_power_cut() {
-        let (folder, chain) = (Folder::empty(), chain_of(3, 100_000));
-        let (store, len) = (open(&folder), || folder.file("blocks").len().unwrap());
-        for (done, certified @ (block, _)) in chain.iter().enumerate() {
-            store.write(std::slice::from_ref(block), &[]).unwrap();
-            let before = len();
-            store.commit(std::slice::from_ref(certified)).unwrap();
-            assert_eq!(len(), before);
-            assert_eq!(stored(&open(&folder.synced())), chain[..=done]);
-        }
-    }
-
     /// A block every 100 ms for six hours, in runs of two, each with a ballot.
     #[test]
     fn a_store_holds_no_more_in_memory_for_six_hours_of_blocks_than_for_two() {

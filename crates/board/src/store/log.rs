@@ -10,9 +10,6 @@
 //! them then shows only when one is read. That removes the bookmark, so the next start finds the damage.
 //!
 //! Only what lies beyond the synced length can be a torn write. After damage below it, the rest of the file is set aside.
-//!
-//! A large write leaves zeros after it, as room for the small ones that follow. A sync that makes no file longer needs no commit
-//! of the file system's journal, which is most of its cost.
 
 use std::{io, ops::Range};
 
@@ -30,8 +27,6 @@ pub(super) const FRAME_LEN: usize = 4 + 32;
 pub(super) const MAX_RECORD_LEN: usize = 1 << 24;
 /// How much is written again at a time.
 const PIECE_LEN: usize = 1 << 20;
-/// A write of at least the first length is followed by the second in zeros, which hold a few proofs of finality.
-const ROOM_AFTER: (usize, usize) = (64 << 10, 8 << 10);
 
 /// Where the note has the synced length, and the bookmark. Each is 8 bytes, little-endian.
 const LENGTH_AT: u64 = 0;
@@ -97,7 +92,7 @@ impl Log {
                 let aside = file.copy_aside(end..len).map_err(disk())?;
                 let aside = aside.display();
                 tracing::warn!(%path, bytes, %aside, "a block is damaged; it and all after it are set aside, and fetched again from any peer that has them");
-            } else if !is_room(&*file, end..len).map_err(disk())? {
+            } else {
                 tracing::warn!(%path, bytes, "dropping a torn tail, which was never synced");
             }
             file.truncate(end).map_err(disk())?;
@@ -176,7 +171,7 @@ impl Batch<'_> {
     /// Adds the record of about `len` bytes that `append` writes, which spares a large one a copy.
     pub fn push_with(&mut self, len: usize, append: impl FnOnce(&mut Vec<u8>)) -> Place {
         let (place, start) = (self.next_place(), self.bytes.len());
-        self.bytes.reserve(FRAME_LEN + len + ROOM_AFTER.1);
+        self.bytes.reserve(FRAME_LEN + len);
         self.bytes.extend([0; FRAME_LEN]);
         append(&mut self.bytes);
         let (head, record) = self.bytes.split_at_mut(start).1.split_at_mut(FRAME_LEN);
@@ -186,13 +181,9 @@ impl Batch<'_> {
     }
 
     pub fn write_and_sync(&mut self) -> Result<(), Error> {
-        let len = self.bytes.len();
-        if len >= ROOM_AFTER.0 {
-            self.bytes.resize(len + ROOM_AFTER.1, 0);
-        }
         *self.end = (self.file.write(self.start, &self.bytes))
             .and_then(|()| self.file.sync())
-            .map(|()| self.start + len as u64)
+            .map(|()| self.start + self.bytes.len() as u64)
             .map_err(Error::disk(self.file.path()));
         if self.end.is_err() {
             // On ext4 a failed page that has left the cache cannot be read, which would keep the log from opening.
@@ -214,11 +205,6 @@ pub(crate) fn store_again(file: &dyn File, doubtful: Range<u64>) -> io::Result<(
     file.sync()?;
     // A file system can be left wrong about where a failed page belongs. So the disk has the last word.
     file.drop_cache()
-}
-
-fn is_room(file: &dyn File, tail: Range<u64>) -> io::Result<bool> {
-    let len = (tail.end - tail.start) as usize;
-    Ok(len <= ROOM_AFTER.1 && file.read(tail.start, len)?.iter().all(|&byte| byte == 0))
 }
 
 /// Visits the intact records from `first` on, and returns where they end.
