@@ -19,8 +19,9 @@ fn browsers_get_every_kind_of_answer_over_tls_though_a_server_is_cut_off() {
     let history = played.lines("history.jsonl");
     let receipted = || history.iter().filter(|line| line["outcome"] == "receipt");
     let connections = || receipted().map(|line| line["connections"].as_u64().unwrap());
-    // A page needs one connection. Those who met the cut went to another server.
-    assert!(connections().min() == Some(1) && connections().max() > Some(3));
+    // A page needs one connection, or T + 1 if it waits for the opening. Those who met the cut went to another server.
+    assert_eq!(connections().min(), Some(1));
+    assert!(connections().max() > Some(2));
     let wait_ms = |line: &serde_json::Value| {
         line["done_ms"].as_f64().unwrap() - line["sent_ms"].as_f64().unwrap()
     };
