@@ -89,7 +89,7 @@ The same row, one run each, on a host with a load of 150 to 210. Shares are of 1
 
 ## What it costs
 
-- For as long as a server is overloaded and 40 s more, the other servers learn 22 bits of a hash of each address that it serves, over plain HTTP. A page that waits calls them all in any case.
+- For as long as a server is overloaded and 40 s more, the other servers learn 22 bits of a hash of each address that it serves. That is [encrypted to each](bugs/bug-1610-served-addresses-in-the-clear.md). A page that waits calls them all in any case.
 - A member who loses their connection in an overload, or the second of a household, waits behind the others for 40 to 80 s. A liar can do the same to an address that it knows. Neither is refused.
 - A page that was loaded in an outage finds that it is over up to 10 s late, where it was 2.5 s.
 - A node holds 8 MiB more in an overload.

@@ -15,6 +15,7 @@ mod handovers;
 mod lines;
 mod link;
 mod old_blocks;
+pub(crate) mod sealed;
 mod served;
 mod steward;
 mod turns;
@@ -301,7 +302,7 @@ impl Exchange {
         let routes = routes.route("/earlier/{id}", get(earlier::send));
         let routes = routes.route("/earlier/{id}/{after}", get(old_blocks::send));
         let routes = routes.route("/evidence/{id}", get(evidence::send));
-        let routes = routes.route("/served/{known}", get(served::send));
+        let routes = routes.route("/served/{known}/{question}", get(served::send));
         let routes = routes.route("/lines/{line}", get(lines::send));
         routes.route("/successions/{id}", get(handovers::send)).with_state(self.clone())
     }

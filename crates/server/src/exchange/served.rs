@@ -1,7 +1,8 @@
 //! Overloaded servers ask each other whom they have just served. [`parmix_port::net::ServedLately`] says why.
+//!
+//! The answers are [sealed](super::sealed), since they can show that somebody has just voted from an address.
 
 use std::{
-    io,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -18,8 +19,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Exchange, link::Link};
-use crate::Error;
+use super::{
+    Exchange,
+    link::Link,
+    sealed::{OVERHEAD_BYTES, Question, seal},
+};
+use crate::{Error, folder::Membership};
 
 /// A page's system repeats an unanswered call once a second.
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -38,36 +43,38 @@ impl Exchange {
         links.retain(|link| self.is_server(link.peer));
         loop {
             sleep(ASK_EVERY).await;
-            join_all(links.iter().map(|link| follow(link, &self.served_lately))).await;
+            join_all(links.iter().map(|link| follow(&self.membership, link, &self.served_lately)))
+                .await;
         }
     }
 }
 
 /// Returns once the overload is over.
-async fn follow(link: &Link, served: &ServedLately) {
+async fn follow(node: &Membership, link: &Link, served: &ServedLately) {
     let mut known = 0;
     while served.is_needed(Instant::now()) {
-        let report = timeout(PATIENCE, ask(link, known)).await.ok().and_then(Result::ok);
+        let report = timeout(PATIENCE, ask(node, link, known)).await.ok().flatten();
         let heard = report.and_then(|report| served.hear(&report, Instant::now()));
         known = heard.unwrap_or(known);
         sleep(if heard.is_some() { ASK_EVERY } else { PATIENCE }).await;
     }
 }
 
-async fn ask(link: &Link, known: u64) -> io::Result<Vec<u8>> {
-    let (body, mut report) = (link.get(&format!("/served/{known}")).await?, Vec::new());
-    body.take(ServedLately::MAX_REPORT_BYTES as u64).read_to_end(&mut report).await?;
-    Ok(report)
+async fn ask(node: &Membership, link: &Link, known: u64) -> Option<Vec<u8>> {
+    let (question, mut sealed) = (Question::new(node, link.peer)?, Vec::new());
+    let body = link.get(&format!("/served/{known}/{}", question.text)).await.ok()?;
+    let longest = ServedLately::MAX_REPORT_BYTES + OVERHEAD_BYTES;
+    body.take(longest as u64).read_to_end(&mut sealed).await.ok()?;
+    question.open(&sealed)
 }
 
 pub(super) async fn send(
     State(exchange): State<Arc<Exchange>>,
-    Path(known): Path<u64>,
+    Path((known, question)): Path<(u64, String)>,
     headers: HeaderMap,
 ) -> Result<Vec<u8>, StatusCode> {
-    exchange
-        .sender(&headers)
-        .filter(|&peer| exchange.is_server(peer))
-        .ok_or(StatusCode::FORBIDDEN)?;
-    Ok(exchange.served_lately.report(known, Instant::now()))
+    let asker = exchange.sender(&headers).filter(|&peer| exchange.is_server(peer));
+    let asker = asker.ok_or(StatusCode::FORBIDDEN)?;
+    let report = exchange.served_lately.report(known, Instant::now());
+    seal(&exchange.membership, asker, &question, report).ok_or(StatusCode::FORBIDDEN)
 }
