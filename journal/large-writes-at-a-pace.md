@@ -67,6 +67,12 @@ No block was lost. Still, that rule is worth more than a seventh of the operatio
 - **Bulk that waits while the board syncs** would starve on a disk whose syncs are slow but cheap, and spares no allowance.
 - **Zeros ahead of whole blocks** would make their syncs cheap too, and double their bytes.
 
+## On the real disks
+
+One pair of runs had nine servers and 1.2 million ballots, and still had the room for the proof. In the early work p99 fell from 617 ms on 0.6.0 to 442.
+**In the first 15 s from the opening it rose from 736 ms to 1,233,** which the model never showed. For the first two seconds, five servers' disks were busy over 90% of the time, against two on 0.6.0. In both runs, two servers lost over half of their cores to their hosts at times.
+We did not find the cause. We suspect the first checkpoints: their gaps double from 1,024 inputs, so at this rate six come within four seconds, and each makes about nine syncs. The pace may keep them from sharing commits. A least time between checkpoints is the first thing to try.
+
 ## What stands in the way
 
 **The mix writes no less than before.** After the seal the modelled disk is 97% busy. It is short of operations: each second has 36 syncs and 19 MiB for blobs, 5 syncs for released shuffles and 30 for the board.

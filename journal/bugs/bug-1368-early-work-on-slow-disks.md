@@ -14,4 +14,4 @@
 
 **Which test shows it.** `tests/cases/operators/bug_1368_no_large_write_reaches_the_disk_at_once_during_a_vote.py` counts the bytes that each call sends to the disk.
 
-**What is left.** After the seal, the mix is still bound by such a disk's operations.
+**What is left.** In one run on real disks, receipts in the first 15 s of the vote were slower than before. After the seal, the mix is still bound by such a disk's operations.
