@@ -97,8 +97,9 @@ impl Files {
             fs::create_dir_all(folder)?;
             fs::File::open(parent)?.sync_all()?;
         }
-        let blob_files = ShortFiles::open(blobs.clone())?;
-        let release_files = ShortFiles::open(releases.clone())?;
+        let is_blob = |name: &str, bytes: &[u8]| name == Digest::of(bytes).to_string();
+        let blob_files = ShortFiles::open(blobs.clone(), is_blob)?;
+        let release_files = ShortFiles::open(releases.clone(), |name, _| is_release_name(name))?;
         let mut held = HashMap::new();
         for file in fs::read_dir(&blobs)? {
             let file = file?;
@@ -331,6 +332,10 @@ impl Files {
     fn release_path(&self, release: Release) -> PathBuf {
         self.releases.join(release_name(release))
     }
+}
+
+fn is_release_name(name: &str) -> bool {
+    name.starts_with("batch-") && name.chars().all(|it| it.is_ascii_alphanumeric() || it == '-')
 }
 
 fn release_name(release: Release) -> String {

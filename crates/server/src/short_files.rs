@@ -6,7 +6,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind, Read, Write},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
 };
@@ -28,6 +28,8 @@ pub(crate) const MAX_SHORT_BYTES: usize = 16 << 10;
 const BEFORE_A_LOG: usize = 256;
 /// A log of this length is ended, since a start reads it whole.
 const MAX_LOG_BYTES: u64 = 16 << 20;
+/// Those who append at that moment make it longer, but never as long as this.
+const MAX_READ_BYTES: u64 = 16 * MAX_LOG_BYTES;
 
 /// A file's name, and its content.
 pub(crate) type Named<'a> = (String, &'a [u8]);
@@ -41,14 +43,20 @@ pub(crate) struct ShortFiles {
 
 impl ShortFiles {
     /// Opens a folder that exists, and restores the files that a power cut has taken.
-    pub(crate) fn open(dir: PathBuf) -> io::Result<Self> {
-        match fs::read(dir.join(LOG)) {
+    ///
+    /// The log may have come with a stranger's copy of the folder, so only a name and content that `belong` there are taken.
+    pub(crate) fn open(dir: PathBuf, belong: impl Fn(&str, &[u8]) -> bool) -> io::Result<Self> {
+        match File::open(dir.join(LOG)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
-            log => {
-                for (name, bytes) in entries(&log?) {
+            file => {
+                let mut log = Vec::new();
+                file?.take(MAX_READ_BYTES).read_to_end(&mut log)?;
+                for (name, bytes) in entries(&log).filter(|(name, bytes)| belong(name, bytes)) {
                     let path = dir.join(name);
                     if !fs::read(&path).is_ok_and(|found| found == bytes) {
-                        fs::write(path, bytes)?;
+                        // It may be a link, which must not be followed.
+                        let _ = fs::remove_file(&path);
+                        File::create_new(path)?.write_all(&bytes)?;
                     }
                 }
                 end_log(&dir)?;
@@ -173,6 +181,8 @@ fn entries(mut log: &[u8]) -> impl Iterator<Item = (String, Vec<u8>)> {
 
 #[cfg(test)]
 mod tests {
+    use parmix_core::disk::{Disk, Release};
+    use parmix_crypto::{BatchId, Step};
     use parmix_system::durable::UNFINISHED;
 
     use super::*;
@@ -184,7 +194,7 @@ mod tests {
     /// A folder that has logged `count` files, which are named from 0.
     fn with_log(count: usize) -> (tempfile::TempDir, ShortFiles) {
         let dir = tempfile::tempdir().unwrap();
-        let files = ShortFiles::open(dir.path().into()).unwrap();
+        let files = ShortFiles::open(dir.path().into(), |_, _| true).unwrap();
         files.short_ones.store(BEFORE_A_LOG, SeqCst);
         std::thread::scope(|scope| {
             for number in 0..count {
@@ -209,7 +219,7 @@ mod tests {
         fs::write(dir.path().join("5"), [0; 20]).unwrap();
         let mut log = File::options().append(true).open(dir.path().join(LOG)).unwrap();
         log.write_all(&[0; 50]).unwrap();
-        ShortFiles::open(dir.path().into()).unwrap();
+        ShortFiles::open(dir.path().into(), |_, _| true).unwrap();
         assert!((0..20).all(|number| is_right(dir.path(), number)));
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 20);
     }
@@ -223,14 +233,52 @@ mod tests {
         log[first_entrys_end] ^= 1;
         fs::write(dir.path().join(LOG), log).unwrap();
         fs::remove_file(dir.path().join("1")).unwrap();
-        ShortFiles::open(dir.path().into()).unwrap();
+        ShortFiles::open(dir.path().into(), |_, _| true).unwrap();
         assert!(is_right(dir.path(), 0) && is_right(dir.path(), 1));
+    }
+
+    #[test]
+    fn a_strangers_log_changes_no_blob_and_writes_nothing_elsewhere() {
+        let dir = tempfile::tempdir().unwrap();
+        let (blobs, outside) = (dir.path().join("blobs"), dir.path().join("outside"));
+        let [linked, sound] = [b"linked", b"sound!"].map(|it| Digest::of(it).to_string());
+        crate::disk::Files::open(dir.path(), dir.path()).unwrap();
+        fs::write(&outside, b"as it was").unwrap();
+        fs::write(blobs.join(&sound), b"sound!").unwrap();
+        std::os::unix::fs::symlink(&outside, blobs.join(&linked)).unwrap();
+        let names = ["../outside".to_owned(), outside.display().to_string(), sound.clone(), linked];
+        let planted = names.map(|name| (name, &b"linked"[..]));
+        for folder in [&blobs, &dir.path().join("shuffles")] {
+            Log::create(&folder.join(LOG)).unwrap().append(&planted).unwrap();
+        }
+        crate::disk::Files::open(dir.path(), dir.path()).unwrap();
+        assert_eq!(fs::read(outside).unwrap(), b"as it was");
+        assert_eq!(fs::read(blobs.join(sound)).unwrap(), b"sound!");
+        assert_eq!(fs::read(blobs.join(Digest::of(b"linked").to_string())).unwrap(), b"linked");
+    }
+
+    #[test]
+    fn a_release_that_a_power_cut_lost_comes_back_from_the_journals_log() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || crate::disk::Files::open(dir.path(), dir.path()).unwrap();
+        let of_batch =
+            |batch| [Release::Output, Release::Offer].map(|it| it(BatchId(batch), Step(1)));
+        let (files, digest) = (open(), Digest::of(b"a shuffle"));
+        let earlier = (1..=BEFORE_A_LOG as u32 / 2).flat_map(of_batch).map(|it| (it, digest));
+        files.note_releases(&Vec::from_iter(earlier)).unwrap();
+        files.note_releases(&of_batch(0).map(|it| (it, digest))).unwrap();
+        for name in ["batch-0-step-1", "batch-0-step-1-output"] {
+            fs::remove_file(dir.path().join("shuffles").join(name)).unwrap();
+        }
+        let files = open();
+        assert_eq!(of_batch(0).map(|it| files.released(it).unwrap()), [Some(digest); 2]);
     }
 
     #[test]
     fn only_a_folder_with_many_short_files_has_a_log_and_only_for_those() {
         let dir = tempfile::tempdir().unwrap();
-        let (files, log) = (ShortFiles::open(dir.path().into()).unwrap(), dir.path().join(LOG));
+        let (files, log) =
+            (ShortFiles::open(dir.path().into(), |_, _| true).unwrap(), dir.path().join(LOG));
         files.short_ones.store(BEFORE_A_LOG - 1, SeqCst);
         files.write(&[("0".into(), &content(0))]).unwrap();
         files.write(&[("long".into(), &[7; MAX_SHORT_BYTES + 1])]).unwrap();
