@@ -3,12 +3,15 @@
 import { ensure } from "../crypto/bytes.ts";
 import { type Inform, follow } from "../member/following.ts";
 import { builtIn, speakFor } from "../member/round.ts";
-import { offerOthers, reloadQuietly } from "../member/screen.ts";
+import { offerOthers, reloadQuietly, showWaiting } from "../member/screen.ts";
+import { t } from "../member/text.ts";
 import { RegisterServers } from "../net/register.ts";
 import type { Round } from "../protocol/round.ts";
 import { slotsOf } from "../protocol/voters.ts";
+import { moment } from "../ui/language.ts";
 import { checkCode } from "./changed.ts";
 import { earlierVotes } from "./earlier.ts";
+import { waitBeforeAskingMs } from "./early.ts";
 import { obtainCredential } from "./entering.ts";
 import { farewell } from "./farewell.ts";
 import { forgetDraft, forgetLastVisit, storedReceipt } from "./storage.ts";
@@ -31,6 +34,11 @@ const { register, round: ready, manifest } = builtIn();
 ensure(register, "a round of version 3 takes no more ballots");
 forgetLastVisit();
 void obtainCredential({ line: register.line, manifest }).then(async (credential) => {
+  const waitMs = ready ? waitBeforeAskingMs(manifest, Date.now(), Math.random()) : 0;
+  if (waitMs > 0) {
+    showWaiting(() => t("early.note", { open: moment(manifest.times.open_ms) }));
+    await new Promise((over) => setTimeout(over, waitMs));
+  }
   const servers = new RegisterServers(register, credential.member, ready);
   let visit: Visit | undefined;
   /** The latest visit of each slot: in the round on the screen, and in the last in which the member could vote. */

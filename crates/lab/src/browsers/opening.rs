@@ -15,7 +15,7 @@ use parmix_protocol::{
     assurance::{self, Nonce},
     chain::root_of_path,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{
     look_up::Enclosed,
@@ -44,6 +44,25 @@ enum Said {
 
 /// Where a page that has just loaded keeps the first standing that comes with an opening, and whose word that is.
 type Kept = RefCell<Option<(ServerId, Enclosed)>>;
+
+/// A page that is loaded in the last minute before a very large vote opens asks nothing until a random moment after
+/// that. Returns whether this one has waited.
+pub async fn wait_out_the_crowd(page: &Page<'_>) -> bool {
+    const EARLY_MS: u64 = 60_000;
+    const CROWD: u32 = 100_000;
+    const FINAL_MS: u64 = 1000;
+    const MEMBERS_A_MS: u64 = 40;
+    let (site, manifest) = (page.site, page.site.round.manifest());
+    let is_early = (-(EARLY_MS as f64)..0.0).contains(&site.clock.now_ms());
+    if !site.is_built_in || manifest.members <= CROWD || !is_early {
+        return false;
+    }
+    let times = manifest.times;
+    let window_ms = (times.cutoff_ms - times.closing_ms()).saturating_sub(times.open_ms);
+    let spread_ms = (u64::from(manifest.members) / MEMBERS_A_MS).min(EARLY_MS).min(window_ms / 10);
+    sleep_until(site.after_open((FINAL_MS + rand::random_range(0..=spread_ms)) as i64)).await;
+    true
+}
 
 /// Returns once the page knows that its round has opened, with the server to ask next and what that has enclosed.
 pub async fn arrive(page: &Page<'_>) -> (ServerId, Option<Enclosed>) {

@@ -29,7 +29,7 @@ use super::{
     ballot::{self, Verdict},
     look_up::{Occasion, look_up},
     network::{Internet, Network},
-    opening::{arrive, fetch_key, fetch_manifest, look_after_each_rest},
+    opening::{arrive, fetch_key, fetch_manifest, look_after_each_rest, wait_out_the_crowd},
     page::{Page, Screen, Site},
     presence::{attend, first_presence, present_from},
     route::Conditions,
@@ -264,6 +264,7 @@ impl Worker {
         let site = &self.site;
         let review_ms = self.job.review_ms.unwrap_or(REVIEW_MS).min(self.job.think_ms / 2);
         let [review_at, mut cast_at] = [at_ms - review_ms, at_ms].map(|ms| site.after_open(ms));
+        let has_waited = wait_out_the_crowd(page).await;
         let (first, enclosed) = arrive(page).await;
         page.first.set(first);
         fetch_manifest(page).await;
@@ -281,8 +282,8 @@ impl Worker {
         };
         let arrival = look_up_until(Occasion::Arrival(enclosed), Screen::Ballot, review_at);
         tokio::join!(fetch_key(page), arrival);
-        // A member whom the servers have kept waiting still reviews. One who came before the opening casts on time.
-        if is_late && at_ms >= self.job.think_ms {
+        // A member whom the servers have kept waiting still reviews. One who was told of the opening casts on time.
+        if is_late && (has_waited || at_ms >= self.job.think_ms) {
             let least = Duration::from_millis(LEAST_REVIEW_MS.min(review_ms) as u64);
             cast_at = cast_at.max(Instant::now() + least);
         }
