@@ -151,6 +151,19 @@ proptest! {
         }
     }
 
+    #[test]
+    fn a_sparing_client_asks_an_honest_server_in_any_t_plus_one_longest_pauses(run in runs()) {
+        let span_ms = run.threshold as i64 * LONGEST_SPARING_PAUSE_MS;
+        // The close is put off, so that there are whole spans before it.
+        let close_ms = run.close_ms + 2 * span_ms;
+        let run = Run { lateness_ms: 0, grace_ms: 0, is_sparing: true, close_ms, ..run };
+        let requests = run.requests();
+        for &(from_ms, _) in requests.iter().filter(|it| it.0 + span_ms <= run.end_ms()) {
+            let span = requests.iter().filter(|it| from_ms < it.0 && it.0 <= from_ms + span_ms);
+            prop_assert!(BTreeSet::from_iter(span.map(|it| it.1)).len() >= run.threshold);
+        }
+    }
+
     /// Each request to a server that is overloaded costs a connection.
     #[test]
     fn a_sparing_client_goes_on_asking_but_only_17_times_in_a_minute(run in runs()) {
