@@ -13,7 +13,7 @@ The lab hid it, since its pages took a 404 and went on. When they were made to w
 **Fix.** On a roll of over 100,000, a page that is loaded in the last minute before the round for which it was built says when that opens, and asks nothing. It shows no ballot, so it presumes nothing.
 It comes back a second after the opening, plus a random part of a millisecond for each 40 members, at most a minute and a tenth of the window. It then takes the usual path, with one connection.
 
-**Cost.** Such a member of 2.4 million sees the ballot up to 61 s after the opening, and hears as late of a vote that was called off. The bound of 100,000 and the spread are estimates. **The large run has not been played with the fix.**
+**Cost.** Such a member of 2.4 million sees the ballot up to 61 s after the opening, and hears as late of a vote that was called off. The bound of 100,000 and the spread are estimates. A rehearsal of 309 ballots on a roll of 100,001, half of them early, had 1.05 connections a member and a p99 of 2.6 s. **The large run has not been played with the fix.**
 
 **Tests.** `web/test/browser/crowd.test.ts` and `web/test/unit/early.test.ts`.
 
