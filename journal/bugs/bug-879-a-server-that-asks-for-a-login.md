@@ -16,6 +16,6 @@ The same tester saw that the words which [842](bug-842-a-sender-who-is-shut-in.m
 **The test** is `tests/cases/mail/bug_879_*`. All three of its refusals fail without the fix. Three more cases have the lone address, the second domain and the forgotten login.
 
 **A closed relay with several domains of its own** (2027-01-10) answered `550 5.7.1 Relaying denied`, and took an address at its second domain, so the refused address was blamed. Now a refusal with the word "relay" is blamed on the address only if the server takes some address at each other domain that it is asked about. Otherwise the mail is put off.
-We first let that word alone decide. But Exim can say it of one dead domain too, and a test rightly wants those members to get letters.
+We first let that word alone decide. But Exim can say it of one dead domain too, and a test rightly wants those members to get letters. The next form asked only the sample of witnesses, which in the case's list missed the second refused domain. So the list's first eight domains are now asked too.
 
 **Left.** A closed relay still sends members to the post if it never says "relay", or if they are all at one outside domain. It then behaves just as it would for a dead domain. No test shows that.

@@ -19,7 +19,7 @@ use crate::{
     Error, Fate, Letter, Outbox, Settings, ShouldStop, Template,
     session::{Rebuff, Reply, Server, Session},
     template::header_text,
-    witnesses::{Witnesses, by_other_domain},
+    witnesses::{MAX_DOMAINS, Witnesses, by_other_domain},
 };
 
 /// So many other members' addresses are not all bad by chance.
@@ -95,6 +95,14 @@ impl Mailer {
     pub fn compare_with<'a>(&self, addresses: impl IntoIterator<Item = &'a str>) {
         let usable = addresses.into_iter().filter_map(|it| recipient(it).ok());
         self.witnesses.lock().untried = usable.filter(|it| it.user().is_ascii()).collect();
+    }
+
+    /// Takes all the addresses of a list, whose domains tell a closed relay from one dead domain.
+    pub fn note_domains<'a>(&self, addresses: impl IntoIterator<Item = &'a str>) {
+        let mut seen = HashSet::new();
+        let firsts = addresses.into_iter().filter(|it| seen.insert(it.rsplit('@').next()));
+        let usable = firsts.filter_map(|it| recipient(it).ok()).filter(|it| it.user().is_ascii());
+        self.witnesses.lock().by_domain = usable.take(MAX_DOMAINS).collect();
     }
 
     pub(crate) fn note_taken(&self, letter: &Letter) {
@@ -175,6 +183,7 @@ impl Mailer {
         let witnesses = self.witnesses.lock().about(refused, &self.from.email);
         let from = &self.from.email;
         let at_home = self.witnesses.lock().at_home(refused, from);
+        let by_domain = self.witnesses.lock().by_domain.clone();
         let mut is_taken = |address| match was_used {
             // The refusal may be for a limit of this connection, which a new one would not show.
             true if !session.is_broken() && session.would_take(from, address)? => Ok(true),
@@ -195,7 +204,8 @@ impl Mailer {
                 // A closed relay takes mail for its own domains. Unlike one dead domain, it refuses others too.
                 let mut is_closed = false;
                 if is_not_relayed {
-                    for addresses in by_other_domain(&witnesses, refused) {
+                    let known = witnesses.iter().map(|it| &it.address).chain(&by_domain);
+                    for addresses in by_other_domain(known, refused) {
                         let mut takes_any = false;
                         for address in addresses {
                             takes_any = takes_any || is_taken(address)?;

@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use lettre::Address;
 
-const MAX_DOMAINS: usize = 8;
+pub const MAX_DOMAINS: usize = 8;
 /// One mailbox may have been closed since it was taken.
 const PROVEN_PER_DOMAIN: usize = 2;
 /// A domain may be dead, so only this many of its addresses come before those of others.
@@ -25,6 +25,8 @@ pub struct Witnesses {
     /// The commonest first.
     domains: Vec<Domain>,
     pub untried: Vec<Address>,
+    /// An address at each of the list's first domains, which a sample may miss.
+    pub by_domain: Vec<Address>,
 }
 
 #[derive(Default)]
@@ -76,10 +78,12 @@ impl Witnesses {
 }
 
 /// The addresses at each domain but that of the `refused` one.
-pub fn by_other_domain<'a>(witnesses: &'a [Witness], refused: &Address) -> Vec<Vec<&'a Address>> {
+pub fn by_other_domain<'a>(
+    addresses: impl Iterator<Item = &'a Address>,
+    refused: &Address,
+) -> Vec<Vec<&'a Address>> {
     let mut domains = BTreeMap::<_, Vec<_>>::new();
-    for Witness { address, .. } in witnesses.iter().filter(|it| !same_domain(&it.address, refused))
-    {
+    for address in addresses.filter(|it| !same_domain(it, refused)) {
         domains.entry(address.domain().to_ascii_lowercase()).or_default().push(address);
     }
     domains.into_values().collect()

@@ -270,6 +270,7 @@ impl Mailing<'_> {
         let addresses =
             chunk.table().rows().map(|row| row.cell(column)).filter(|it| it.contains('@'));
         let step = addresses.clone().count().div_ceil(WITNESSES).max(1);
+        mailer.note_domains(addresses.clone());
         mailer.compare_with(addresses.step_by(step));
         Ok(())
     }
