@@ -75,7 +75,7 @@ A connection whose request's body was not read stays with hyper, which alone kno
 Its first byte gives it a whole place again, from whoever has been idle longest. So a flood that wakes all its connections at once holds no more memory than before.
 
 **Files are counted by their numbers.** We first gave resting connections a fixed share of the files. With a limit of 20,000 that was nothing, since two thirds are promised to lines and tables that are nearly always empty.
-The kernel gives the lowest free number, so the door sees how many the whole process has. Resting connections now use all but 4,096, and give way to any other use.
+The kernel gives the lowest free number, so the door sees how many the whole process has. Resting connections now use all but 4,096, and give way to any other use. The first form of that [took every file](bugs/bug-1611-resting-connections-took-every-file.md).
 
 **Those who think go before those who review.** A server with 1,770 members a second would need 53,000 connections. Evicting the oldest of 15,900 takes each after 4.5 s, which is just before the ballot of a member who reviews for 5 s.
 So a connection that has only had the opening gets the least grace. Its member makes a second handshake at the review, where nobody waits for it.

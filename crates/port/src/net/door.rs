@@ -210,6 +210,9 @@ impl Door {
                 Err(error) if Errno::from_io_error(&error) == Some(Errno::CONNABORTED) => continue,
                 Err(error) => {
                     warn_if_short("accept a connection", &error);
+                    if Errno::from_io_error(&error) == Some(Errno::MFILE) {
+                        self.tables.intake.note_no_file(now);
+                    }
                     self.members_shed.has_dropped = true;
                     // Those in the queue hold descriptors too, so they go first.
                     if self.queue.best().is_none_or(Standing::is_debtor) {

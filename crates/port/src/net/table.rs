@@ -143,17 +143,26 @@ impl Table {
         Arc::new(Self { capacity, files, freed: Notify::new(), places: Mutex::default() })
     }
 
-    /// Notes that the door has opened `file`, and evicts a connection if those that rest have left too few.
+    /// Notes that the door has opened `file`, and evicts connections if those that rest have left too few.
     ///
     /// The kernel gives the lowest number that is free. So a high one shows that the process has that many files, whatever
-    /// it has them for.
+    /// it has them for. The whole excess must go: the next callers get the numbers that are freed, which show nothing.
     pub(super) fn note_file(&self, file: RawFd, now: Instant) {
-        if usize::try_from(file).is_ok_and(|number| number >= self.files) {
-            let mut places = self.places.lock();
-            if places.resting > 0 {
-                places.evict_first(now);
-            }
+        let held = usize::try_from(file).map_or(0, |number| number + 1);
+        if held > self.files {
+            self.free_files(held - self.files, now);
         }
+    }
+
+    /// Notes that the process has no file left, not even of the reserve.
+    pub(super) fn note_no_file(&self, now: Instant) {
+        self.free_files(RESERVED_FILES.min(self.files / 2), now);
+    }
+
+    /// Those that are leaving already count, or a burst of callers would evict the same excess many times.
+    fn free_files(&self, count: usize, now: Instant) {
+        let mut places = self.places.lock();
+        while places.leaving < count && places.resting > 0 && places.evict_first(now).is_some() {}
     }
 
     /// Waits until enough evicted connections have closed.
@@ -315,18 +324,45 @@ mod tests {
     }
 
     #[test]
-    fn four_resting_connections_share_a_place_as_far_as_there_are_files() {
-        for (files, others_files, kept) in [(1000, 0, 37), (30, 0, 30), (30, 18, 12)] {
-            let (table, now) = (Table::with_files(10, files), Instant::now());
-            let mut taken = Vec::new();
-            for _ in 0..200 {
-                table.note_file(others_files + taken.len() as RawFd, now);
-                taken.push(table.take(Standing::Fresh, now).unwrap());
-                taken.last().unwrap().rest();
-                taken.retain(|place| !is_evicted(place));
-            }
-            assert_eq!(taken.len(), kept, "with {files} files");
+    fn four_resting_connections_share_a_place() {
+        let (table, now) = (Table::with_files(10, 1000), Instant::now());
+        let mut taken = Vec::new();
+        for _ in 0..200 {
+            taken.push(table.take(Standing::Fresh, now).inspect(Place::rest).unwrap());
+            taken.retain(|place| !is_evicted(place));
         }
+        assert_eq!(taken.len(), 37);
+    }
+
+    #[test]
+    fn resting_connections_keep_near_their_files_when_each_caller_gets_the_lowest_number() {
+        const FILES: RawFd = 1000;
+        for (others_files, burst) in [(0, 1), (0, 20), (600, 1), (600, 20)] {
+            let (table, now) = (Table::with_files(10_000, FILES as usize), Instant::now());
+            let mut free = std::collections::BTreeSet::from_iter(others_files..20 * FILES);
+            let mut taken = Vec::new();
+            for turn in 0..5000 / burst {
+                for _ in 0..burst {
+                    let file = free.pop_first().unwrap();
+                    assert!(file < FILES + FILES / 4, "{file} after {} callers", turn * burst);
+                    table.note_file(file, now);
+                    let place = table.take(Standing::Fresh, now).inspect(Place::rest).unwrap();
+                    taken.push((file, place));
+                }
+                let closed = taken.extract_if(.., |(_, place)| is_evicted(place));
+                free.extend(closed.map(|(file, _)| file));
+            }
+            assert!(taken.len() as RawFd >= FILES - others_files - burst, "{}", taken.len());
+        }
+    }
+
+    #[test]
+    fn a_process_with_no_file_left_gets_its_reserve_back_once() {
+        let (table, now) = (Table::with_files(100, 60), Instant::now());
+        let rested = |_| table.take(Standing::Fresh, now).inspect(Place::rest).unwrap();
+        let taken = Vec::from_iter((0..80).map(rested));
+        (0..2).for_each(|_| table.note_no_file(now));
+        assert_eq!(taken.iter().filter(|place| is_evicted(place)).count(), 30);
     }
 
     #[test]
