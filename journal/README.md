@@ -1117,4 +1117,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [1728](bugs/bug-1728-a-chairs-vote-that-waited.md), fixed: a chair's vote that waited behind another was aborted unopened
 - [1729](bugs/bug-1729-a-late-members-move-was-dropped.md), fixed: a late member's imported move was dropped
 - [1730](bugs/bug-1730-a-late-id-given-twice.md), fixed: a late id that a lost desk had given twice sent a code to its first holder
-- [1731](bugs/bug-1731-a-reissue-during-the-hold.md), fixed: `reissue` handed a code over with no word while nobody was to get one
+- [1731](bugs/bug-1731-a-reissue-during-the-hold.md), open: `reissue` handed a code over with no word while nobody was to get one
+- [1601](bugs/bug-1601-a-crowd-before-the-opening.md), fixed in part: a crowd that waited for the opening stopped the vote
+- [1602](bugs/bug-1602-one-busy-server-topples-the-rest.md), open: one busy server topples the rest
+- [1610](bugs/bug-1610-served-addresses-in-the-clear.md), fixed: the notes of who was served went in the clear
+- [1611](bugs/bug-1611-resting-connections-took-every-file.md), fixed: resting connections took every file
+- [1640](bugs/bug-1640-a-copied-log-wrote-anywhere.md), fixed: a copied `blobs` folder could make a node write any file

@@ -7,6 +7,7 @@ import asyncio
 import json
 import re
 import time
+from itertools import product
 
 from rig import DAY, promise, until
 from rig.links import Relayed
@@ -30,8 +31,9 @@ class Vote(Hall, Relayed):
         try:
             while head := await reader.readuntil(b"\r\n\r\n"):
                 length = re.search(rb"(?i)content-length: (\d+)", head)
-                # The standing then comes by a look-up, which a liar can answer.
-                yield re.sub(rb"&member=\d+", b"", head) + await reader.readexactly(int(length[1]) if length else 0)
+                # A phone "apart" gets its standing by a look-up, which a liar can answer.
+                is_apart = re.search(rb"User-Agent: phone .* apart\r", head)
+                yield (re.sub(rb"&member=\d+", b"", head) if is_apart else head) + await reader.readexactly(int(length[1]) if length else 0)
         except asyncio.IncompleteReadError:
             return
 
@@ -43,7 +45,7 @@ class Vote(Hall, Relayed):
         if asked.index(name) >= self.liars.get(phone, 0):
             return None
         look_up, ballot = self.lies[phone]
-        is_spoilt = b"/v1/members/" in request or (b"/v1/opening" in request and phone.endswith("at the opening too"))
+        is_spoilt = b"/v1/members/" in request or (b"/v1/opening" in request and not phone.endswith(" apart"))
         lie = ballot if b"/v1/submissions" in request else look_up if is_spoilt else None
         if lie == "silent":
             await asyncio.sleep(DAY)
@@ -60,7 +62,7 @@ with Vote() as vote:
     unused = f"{vote.path('vote')}/v1/members/{slot['2']}?nonce={'07' * 16}"
     plain = json.loads(until("assurances", lambda: b'"assured"' in (body := vote.ask("n0", unused)[1]) and body))
     half = plain["halves"][0]
-    # What a liar answers to a look-up, and to a ballot. With None it passes on the node's answer.
+    # What a liar answers to a look-up or a question for the opening, and to a ballot. With None it passes on the node's answer.
     lies = {
         "silent": ("silent", "silent"),
         "silent at the ballot": (None, "silent"),
@@ -95,15 +97,10 @@ with Vote() as vote:
         phone.context.close()
 
     for lie, answers in lies.items():
-        for liars in 1, 3:
-            name = f"{liars} {lie}"
+        for liars, manner in product((1, 3), ("", " apart")):
+            name = f"{liars} {lie}{manner}"
             vote.lies[name], vote.liars[name] = answers, liars
             confirm(name, *review(name))
-
-    for lie in "silent", "resets", "another's receipt", "come back in a minute", "gone", "closed":
-        name = f"3 {lie}, at the opening too"
-        vote.lies[name], vote.liars[name] = lies[lie], 3
-        confirm(name, *review(name))
 
     at_review = review("killed")
     vote.stop(until("the look-up", lambda: vote.asked.get("killed"))[0])

@@ -282,8 +282,8 @@ impl Worker {
         };
         let arrival = look_up_until(Occasion::Arrival(enclosed), Screen::Ballot, review_at);
         tokio::join!(fetch_key(page), arrival);
-        // A member whom the servers have kept waiting still reviews. One who was told of the opening casts on time.
-        if is_late && (has_waited || at_ms >= self.job.think_ms) {
+        // A member whom the servers have kept waiting still reviews. One who was told of the opening casts on time, if that is still ahead.
+        if Instant::now() >= cast_at || (is_late && (has_waited || at_ms >= self.job.think_ms)) {
             let least = Duration::from_millis(LEAST_REVIEW_MS.min(review_ms) as u64);
             cast_at = cast_at.max(Instant::now() + least);
         }
