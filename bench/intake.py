@@ -3,7 +3,7 @@
 
     bench/intake.py peak mean idle faults floods --runs 3
     bench/intake.py one-core:1500 one-core:2000        # the capacity is the best rate with p99 under 1 s
-    bench/intake.py overload:75x2@5 overload:75x10@5   # 5% of that core, given a capacity of 1,500
+    bench/intake.py overload:150x2@15                  # 15% of that core, given a capacity of 1,000
 
 Rows:
   peak[:RATE]        4,000 members a second for two minutes, up to the cutoff

@@ -71,7 +71,7 @@ Others fell to arithmetic:
 ## What was built
 
 **Notes of who is served.** Once its door has been overloaded for a second, a server notes each address to which it proves the opening, or from which it takes a new ballot. It asks the other servers for their notes five times a second.
-A caller whose address has a note waits behind those that have none. An address with more than four notes is shared, and is treated as before.
+A caller whose address has a note waits behind those that have none, and last of all if it has cast. An address with more than four notes is shared, and is treated as before.
 
 **Longer pauses.** A page's first request, and the review's look-up, pause for up to 10 s. The closing rules need their pace only of a ballot, whose schedule is as it was. So the model of the close is untouched, and a caller who is put behind makes its server busy, as any that waits does.
 
@@ -86,6 +86,28 @@ The same row, one run each, on a host with a load of 150 to 210. Shares are of 1
 | and the notes | 1.24 | 1.02 | 0.50 | 52 s | 23.7 | 12.3 |
 
 **The longer pauses alone made the drain worse,** which the model had not shown. They are for the connections, and pay only beside the notes.
+
+**These rows flatter all three designs.** A member who got in late cast at once, with no review and no time to think. The lab now has them review, and the rows were not played again.
+
+**One kind of note was a mistake.** With the cheaper requests, three times 120 a second counted 2.2 times that rate in the burst, with 14.9 connections a member. But the worst 5 s were at 0.05, since three ballots in a hundred waited for 40 s.
+Those members had had the opening and then, we take it, lost their connection, so they stood among the callers who had gone. Notes now say whether a ballot has come, and such members go ahead of those who have cast. Only a unit test shows that.
+
+## The rows of the target were not measured
+
+We played them once, with release builds on another host of 32 cores, and **no run of either release ended in the time that it was given.** Our script kept nothing of a run that it stopped.
+
+| | runs of 0.6.0; of this release | stopped after |
+|---|---|---|
+| twice 53 a second for a minute, on 5% of a core | 2; 3 | 6 minutes |
+| four times | 3; 3 | 14 minutes |
+| ten times | 2; 3 | 14 minutes |
+| one whole core, a first vote: 0.6.0 at 1,100 and 1,250 a second, this release at 900 and 1,050 | 3 at each rate | 75 s |
+| a later vote: 0.6.0 at 400, this release at 750 and 900 | 3 at each rate | 75 s |
+
+Only 0.6.0's later vote at 300 a second ended. Its ports took 0.9 of the core, and p99 was 1.1, 1.4 and 8.7 s, the last two in void runs.
+
+We do not know why. Up to ten runs shared the host, a healthy run needs most of 75 s, and we had never tried a throttle below 10%, at which the ports may count far less than their share.
+But a collapse of the ports is not ruled out. Next time, play one row alone first, at 15%, and keep the counts of a run that is stopped.
 
 ## What it costs
 
