@@ -4,7 +4,7 @@
 
 **Who found it.** [The run of 2.4 million browsers on separate servers](../browsers-on-separate-machines.md).
 
-**How it shows.** At 5,000 members a second, with 35% at one server, the vote ran for a minute. Then the board stopped at about 325,000 ballots. In two earlier runs, which other bugs had toppled, it had not moved 131 s and 30 s later. 0.6.0 counts all 2.4 million of that load on the same machines.
+**How it shows.** At 5,000 members a second, with 35% at one server, the vote ran for a minute. Then the count fell to a fifth and less, at about 325,000 ballots, and we stopped the run. Two earlier runs, which other bugs had toppled in the same way, still counted next to nothing 131 and 93 s after their openings. 0.6.0 counts all 2.4 million of that load on the same machines.
 
 | seconds from the opening; ballots begin at 32 | 27 | 37 | 47 | 67 | 77 | 87 |
 |---|---|---|---|---|---|---|
