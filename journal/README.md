@@ -148,16 +148,17 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [ready-rests-on-the-peers](ready-rests-on-the-peers.md): a node is ready only if it holds what its peers name
 - [played-limits](played-limits.md): each documented limit is one that has been played
 - [a-cheaper-check-of-ones-own-proof](a-cheaper-check-of-ones-own-proof.md): a cheaper check of one's own proof
-- [browsers-on-separate-machines](browsers-on-separate-machines.md): browsers on separate machines
-- [callers-who-have-gone](callers-who-have-gone.md): callers who have gone
+- [browsers-on-separate-machines](browsers-on-separate-machines.md): 2.4 million browsers, slow disks and the mix in turn with 0.6.0, and how the new code collapsed
+- [callers-who-have-gone](callers-who-have-gone.md): why a backlog drains slowly, and what was tried
 - [large-writes-at-a-pace](large-writes-at-a-pace.md): large writes at a pace, and fewer operations for a block
-- [notes-of-writes](notes-of-writes.md): notes of writes
+- [notes-of-writes](notes-of-writes.md): the board names the member of each lost write
 - [one-server-proves-the-opening](one-server-proves-the-opening.md): one server proves the opening
 - [one-way-to-change-a-row](one-way-to-change-a-row.md): one way to change a row
 - [players-as-browsers](players-as-browsers.md): players as browsers
 - [preflights-members-a-second](preflights-members-a-second.md): preflight's figure for members a second
 - [thousands-of-short-blobs](thousands-of-short-blobs.md): thousands of short blobs
 - [what-a-member-costs-the-port](what-a-member-costs-the-port.md): what a member costs the public port
+- [testing-the-speed-work](testing-the-speed-work.md): what three testers and two readers found, and what none has seen
 
 ## Trade-offs, measured
 

@@ -92,9 +92,23 @@ The same row, one run each, on a host with a load of 150 to 210. Shares are of 1
 **One kind of note was a mistake.** With the cheaper requests, three times 120 a second counted 2.2 times that rate in the burst, with 14.9 connections a member. But the worst 5 s were at 0.05, since three ballots in a hundred waited for 40 s.
 Those members had had the opening and then, we take it, lost their connection, so they stood among the callers who had gone. Notes now say whether a ballot has come, and such members go ahead of those who have cast. Only a unit test shows that.
 
-## The rows of the target were not measured
+## The rows of the target
 
-We played them once, with release builds on another host of 32 cores, and **no run of either release ended in the time that it was given.** Our script kept nothing of a run that it stopped.
+**They are missed, and the drain is no better than in 0.6.0.** Each row was played once, with release builds side by side on a crowded host: 100 a second on 15% of a core, for a minute up to the close. No ballot was lost in any.
+
+| shares of 100 a second | in the burst | until the backlog is gone | worst 5 s | gone after | connections a member |
+|---|---|---|---|---|---|
+| twice: 0.6.0 | 1.14 | 0.97 | 0.54 | 53 s | 34 |
+| twice: now | 1.40 | 0.49 | 0.05 | 73 s | 23 |
+| four times: 0.6.0, void for late browsers | 1.30 | 0.63 | 0.08 | 256 s | 126 |
+| four times: now | 1.17 | 0.62 | 0.11 | 277 s | 47 |
+
+Ten times was not played to its end. Each build had its own lab, and the new browsers are harsher. They also make three requests where the old make two.
+The gain that the notes showed above did not come back. Since that run the lab's late members review before they cast, and the notes are encrypted. We do not know which of these matters.
+
+### A first try gave nothing
+
+We had played them once before, with release builds on another host of 32 cores, and **no run of either release ended in the time that it was given.** Our script kept nothing of a run that it stopped.
 
 | | runs of 0.6.0; of this release | stopped after |
 |---|---|---|

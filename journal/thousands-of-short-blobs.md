@@ -83,3 +83,7 @@ Each of those waits for a pass that decides everything afresh, and pauses up to 
 The rest is flat. Of 250 s, the jobs have 46, the allocator 27, threads' switches 25, planning 20, hearing statements 19, and the lab's own watching 12. No other part has over 10.
 
 The lab's judge took 55 s after each such round, since it asked for each of 90,000 reports whether all tracks were mixed. It now takes 5.
+
+## In turn with 0.6.0
+
+Release builds on another host took 55.4 to 59.1 s, against 75.9 to 79.1 s for 0.6.0. They ran beside other loaded rounds, were timed until the auditor ended, and were not judged. **That is 1.3 times as fast, where 3 was asked.**

@@ -100,3 +100,20 @@ We worked this out and tested the order, but played no vote that was large enoug
 ## Tests
 
 `port/tests/costs.rs` counts a resting connection's bytes and a request's blocks. `http1.rs` pauses a client at every byte of five requests, and has the time limits. `table.rs` has the places and the files, and `socket.rs` counts the packets.
+
+## The last runs
+
+These are of release builds with bug 1611 mended, played by `bench/intake.py`. Four rounds ran side by side on a quiet host, each on eight cores, once. "Five connections" is `460b63dc`, whose page asks T + 1 servers, much as 0.6.0's does in a later vote.
+
+| | a second | p99, ms | connections | the share of the ports' core |
+|---|---|---|---|---|
+| 0.6.0, a first vote | 1,000 | 355 | 1.0 | 0.76 |
+| five connections | 500 | 384 | 5.0 | 0.74 |
+| now, a first vote | 1,000 | 366 | 1.0 | 0.62 |
+| now, a later vote | 1,000 | 373 | 1.0 | 0.70 |
+
+So a first vote costs the port a fifth less than in 0.6.0, and a later vote under half of what five connections did. At 1,400 a second our first vote was past capacity, with a p99 of 2.7 s in a void run. Our later vote and 0.6.0 at that rate, and five connections at 750, were stopped after 80 s with no figure.
+**The capacity lies between 1,000 and 1,400, where 2,500 was asked.**
+
+We also played three turns on another host, whose cores waited for their own host for 91 to 1,415 s in each. Of its 24 rounds, 12 were stopped after 112 s and 9 were void.
+The other three had a p99 of 4.1 s for 0.6.0 at 700 a second, 1.1 s for us at 700, and 0.59 s for our later vote at 400. So we have no three good runs in turn.

@@ -13,6 +13,8 @@
 | the fifth busiest: connections a second | 356 | 508 | 996 | 1,960 | 3,082 | 4,003 |
 | its packets in | 10 | 20 | 35 | 54 | 69 | 105 |
 
+With members spread evenly it ran well for five minutes. Three servers then fell silent, and the early work began. Within 30 s the six others' packets had risen from 37,000 a second to between 88,000 and 131,000, and the board stopped at 1.6 million ballots.
+
 **Cause, as far as we know it.** Three things add up.
 
 1. A page that presumes nothing connects when its link is opened. The busiest server would need 53,000 files to keep those connections for 30 s, and had 20,000. So its members made a second handshake at the review, where 0.6.0's made their only one.
@@ -26,6 +28,7 @@ The lab's browsers have also become harsher since 0.6.0's, and more like Chromiu
 - A server that is short of files or time answers the opening and names a server with room, where the page then stays.
 - A page connects once, at the review, if one static file can prove the opening. That needs no nonce if the review's look-up confirms it, but shows the blank ballot of an ended round, which is bug 1304.
 - A ballot that a server says it holds is not sent to others while no server gives any receipt. The closing rules must allow that first.
+- The early work yields to a port that is overloaded. It took a fifth of each server's two cores during the collapse.
 - The same run with 65,536 files, which these machines do not allow.
 
 **No test shows it.** One host has no link to fill. A rig that limits each node's packets would be the test.

@@ -12,7 +12,7 @@
 
 **Which tests show it.** `in_an_overload_a_member_who_still_waits_goes_before_those_that_any_server_has_served` in `door.rs`, and `a_sparing_client_goes_on_asking_but_only_17_times_in_a_minute`.
 
-**What is left.** A member who waits still makes some twenty connections a minute, and the last seconds of a backlog are still slow, since each caller who has gone must be accepted and reset. The gain was seen in single bursts of 30 s. No run with a burst of a minute ended in its time.
+**What is left.** A member who waits still makes some twenty connections a minute, and a backlog of a minute's overload drains no faster than in 0.6.0, since each caller who has gone must be accepted and reset. The gain was seen in single bursts of 30 s. No run with a burst of a minute ended in its time.
 Behind nginx the node sees no handshake, so the notes gain nothing there.
 
 Expected to fail: `known_issue_911`.
